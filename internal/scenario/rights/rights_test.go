@@ -263,7 +263,9 @@ func (p parties) validationRunsNoCodeAsTheSuperuser() {
 func (p parties) noOwnerChangesItsRunner() {
 	p.shop.ask("CREATE TABLE towns (k int); SELECT zoneproof.reference_table('towns')")
 	runner := strings.Trim(p.shop.ask("SELECT 'zoneproof.read_for_' || 'shop'::regrole::oid"), "[]")
-	p.shop.refused("SELECT "+runner+"('SELECT ''x''', NULL, NULL)", "42501")
+	p.shop.ask("CREATE TABLE on_first_shard ()") // an added one has another OID in that name
+	p.shop.refused("SELECT "+runner+"('SELECT ''x''', NULL, NULL) FROM on_first_shard", "42501")
+	p.shop.ask("DROP TABLE on_first_shard")
 	for _, sql := range []string{"ALTER FUNCTION %s SECURITY INVOKER", "GRANT ALL ON FUNCTION %s TO shop", "CREATE VIEW v AS SELECT %s('', NULL, NULL)"} {
 		p.shop.refused(fmt.Sprintf(sql, runner), "cannot be changed or used")
 	}
