@@ -13,6 +13,7 @@ These were weighed and kept. In each a consumer is told, or loses nothing.
 | `timestamptz` is in UTC | `to_jsonb` follows the session's time zone, and a line must be the same for all. It is what a session in UTC gets |
 | Users' casts to `json` are not applied | They would run with privilege (rule 18), and might give each seat another line |
 | A `json` value keeps its text | Any parser that keeps the last of two equal keys reads the same value. `to_jsonb` fails on some `json`, such as `\u0000`, which would stop the stream. And released lines must stay the same, byte for byte |
+| In a primary key, a value that JSON blurs comes as text | Or [two rows would have one key](../bugs/two-rows-share-a-key.md) |
 
 A restore to any moment needs a backup of the WAL, which is a feature and not part of this release.
 

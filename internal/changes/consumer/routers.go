@@ -84,7 +84,7 @@ func (r *Routers) follow(ctx context.Context, shard int, after string, take func
 	c := r.newClient()
 	defer c.hangUp()
 	c.log = r.log.With("shard", shard)
-	for resume := after; ; {
+	for resume, oldest := after, after == ""; ; {
 		b, err := c.fetch(ctx, shard, after)
 		if plain := unnamed(after, shard); Code(err) == calls.CodeSnapshotLost && plain != after {
 			after, resume = plain, plain // for a router of an earlier release
@@ -106,6 +106,10 @@ func (r *Routers) follow(ctx context.Context, shard int, after string, take func
 		if after = b.resume; !inSnapshot(after) {
 			resume = after
 		}
+		// The log may begin inside a step. Only its lines tell of that, so nobody may save the place or judge the tenure before them.
+		if oldest = oldest && len(b.lines) == 0; oldest && isLine(after) {
+			continue
+		}
 		b.resume = resume
 		if err := take(b); err != nil {
 			return err
@@ -116,6 +120,11 @@ func (r *Routers) follow(ctx context.Context, shard int, after string, take func
 func inSnapshot(after string) bool {
 	position, err := changes.ParsePosition(after)
 	return err == nil && position.InSnapshot()
+}
+
+func isLine(after string) bool {
+	position, err := changes.ParsePosition(after)
+	return err == nil && position.IsLine()
 }
 
 // unnamed takes its own shard out of a position.
