@@ -76,7 +76,7 @@ func (p *primary) measure() {
 	}
 	p.begun++
 	p.measuring, p.stalled, p.quiet = true, 0, 0
-	round, reach := gate.Round{Number: p.begun, Barrier: p.pg.end != p.disk.log}, p.pg.end
+	round, reach := gate.Round{Number: p.begun, Probe: p.begun, Barrier: p.pg.end != p.disk.log}, p.pg.end
 	if round.Barrier {
 		reach = p.insert()
 	}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ type trapped struct {
 	s                       *stage
 	key                     int
 	writer, reader, replica *client
-	writing, reading        *client // in transactions
+	writing, reading, both  *client // in transactions
 }
 
 func (s *stage) trap() trapped {
@@ -56,6 +57,7 @@ func (s *stage) trap() trapped {
 		s: s, key: key, writer: s.near(s.p), reader: s.near(s.p), replica: s.near(s.p, fromReplica),
 		writing: s.near(s.p, "SET zoneproof.idle_lock_timeout = '1h'", "BEGIN", addSQL(key)),
 		reading: s.near(s.p, "BEGIN", readSQL(key)),
+		both:    s.near(s.p, "SET zoneproof.idle_lock_timeout = '1h'", "BEGIN", fmt.Sprintf("SELECT n FROM t WHERE k = %d FOR KEY SHARE", key)),
 	}
 }
 
@@ -67,7 +69,7 @@ func (tr trapped) overwrite() {
 
 func (tr trapped) send() []<-chan answer {
 	return []<-chan answer{
-		tr.writing.send("COMMIT"), tr.writer.send(addSQL(tr.key)),
+		tr.both.send(readSQL(tr.key)), tr.writing.send("COMMIT"), tr.writer.send(addSQL(tr.key)),
 		tr.reading.send(readSQL(tr.key)), tr.reader.send(readSQL(tr.key)), tr.replica.send(readSQL(tr.key)),
 	}
 }

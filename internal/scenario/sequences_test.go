@@ -2,6 +2,9 @@ package scenario
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,15 +35,26 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 	for i := range draws {
 		clients = append(clients, s.near(s.p, "BEGIN", "SELECT open()", fmt.Sprintf("UPDATE t SET n = 1 WHERE k = %d", i+1)))
 	}
+	// No WAL leaves, but A still answers probes. A cut would end the lease, and so hold back every answer.
+	senders := s.beneath(s.p).must("SELECT string_agg(pid::text, ' ') FROM pg_stat_replication")
+	signalSenders := func(signal syscall.Signal) {
+		for text := range strings.FieldsSeq(senders) {
+			pid, err := strconv.Atoi(text)
+			require.NoError(t, err)
+			s.Signal(pid, signal)
+		}
+	}
 	s.Pause(s.b.Name)
-	s.CutLink(s.p.Name, s.a.Name)
-	s.CutLink(s.p.Name, s.b.Name)
+	signalSenders(syscall.SIGSTOP)
 	var first []<-chan answer
 	for i, sql := range draws {
 		first = append(first, clients[i].send(sql))
 	}
 	s.awaitBeneath(s.p, "SELECT count(*) FROM pg_sequences WHERE schemaname = 'public' AND sequencename <> 'fetched' AND last_value IS NULL", "0")
 	time.Sleep(100 * time.Millisecond) // for answers that don't wait
+	s.CutLink(s.p.Name, s.a.Name)
+	s.CutLink(s.p.Name, s.b.Name)
+	signalSenders(syscall.SIGCONT)
 	s.failOver()
 	for i, sql := range draws {
 		again := s.near(s.a, "BEGIN", "SELECT open()").must(sql)

@@ -1,14 +1,24 @@
-# A transaction that has written can read stale rows on a fenced primary
-
-**Open.**
+# A transaction that had written read stale rows on a fenced primary (fixed)
 
 **Found by** a review of release 0.3.0's documented limits.
 
-**How it shows.** A primary is cut off with its zone's router, and is replaced. A transaction that had written there goes on reading rows that the new primary has changed. Its `COMMIT` or `ROLLBACK` fails, and nothing of it is applied.
+**How it showed.** A primary was cut off with its zone's router, and was replaced. A transaction that had written there went on reading rows that the new primary had changed. Its `COMMIT` or `ROLLBACK` failed, and nothing of it was applied.
 
 **Cause.** Such results are provisional, and don't wait at the gate (rule 1).
 
-**Why it stays.** Until it hears from another zone, a fenced primary can't tell itself from a sound one. So a cure must either trust a lease, and so clocks, or have each result wait for another zone.
-The second is possible, and was not built. Every statement would then keep its rows locked for a further round trip between zones, which limits a hot row to one sale in that time. Rule 1 exists to avoid that, and clients are told to discard results after 40001.
+**Fix.** They now need a **lease**: a replica must have answered a probe that was sent less than 40 ms before the request came, or since. A lease in use is renewed every 13 ms, by a probe that waits for no disk.
+A result that has none after 500 ms goes to the gate, and fails there. A winner lets no round pass for 50 ms.
 
-**Test.** `TestAFencedPrimaryGivesAWriterNoRows` is expected to fail.
+**Proof.** A replica answers a probe only while it follows the epoch, and stops before it votes (rule 5). So if one has answered a probe that was sent at time *t*, no later epoch had been won by *t*, just as for a round of the gate.
+None has then served before *t* + 50 ms by its winner's clock, which is no earlier than *t* + 40 ms by the primary's. The request came before that. So every write that was acknowledged before it was sent is in this primary's log.
+
+A probe's number is now the boot clock's reading, or one more than the last. Numbers only rise, and a round needs one that was given after it began, so the gate itself still rests on no clock. Replicas of earlier releases answer any number.
+
+**Limits.** The bug returns, and nothing worse, if clocks differ in rate by over a fifth, if a machine is paused and its boot clock doesn't notice, or for 40 ms if the winner runs an earlier release.
+Results stay provisional, since they may show a commit that a failover then loses.
+
+**Not taken.** With no clock, each statement would wait for another zone. A hot row would then stay locked for one more round trip for each later statement of its transaction.
+
+**Cost.** A promotion that took 31 ms now serves after 50. On a quiet shard, a writer's statement waits for one round trip to a replica. With both replicas lost, it fails as its `COMMIT` would have.
+
+**Tests.** `TestFencingCoversOpenSessions`, `TestAFencedPrimaryGivesAWriterNoRows` and those of `gate/lease_test.go`. None is quick enough to strike within the winner's 50 ms.

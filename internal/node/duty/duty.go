@@ -7,6 +7,9 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/pulse"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -45,6 +48,12 @@ type Duty struct {
 	Log *wal.Tap
 }
 
+// Moment is a reading of the boot clock, which counts on while a process is stopped or its machine suspended.
+type Moment time.Duration
+
+// Now reads that clock.
+func Now() Moment { return Moment(pulse.Clock(unix.CLOCK_BOOTTIME)) }
+
 // Primary is the right to serve one established epoch.
 type Primary interface {
 	Epoch() wal.Epoch
@@ -56,6 +65,9 @@ type Primary interface {
 	// must not block. The only error is ErrEnded, which it also gives when no
 	// replica has answered for seconds, although the epoch may go on.
 	Pass(release func(durable wal.LSN, err error))
+	// Led reports whether it is sure that no later epoch had served anyone by a past moment.
+	// It may block for a round trip to a replica, or for half a second if none answers, but never for a disk.
+	Led(at Moment) bool
 	// Throttle is how long writes must gather before they are let in, while replicas
 	// or the change log lag. It is zero otherwise.
 	Throttle() time.Duration

@@ -25,7 +25,7 @@ type waiter struct {
 
 // Gate belongs to one epoch and one run of PostgreSQL.
 type Gate struct {
-	probe func(round uint64)
+	probe func(number uint64)
 	full  chan struct{}
 	wake  chan struct{}
 
@@ -40,6 +40,10 @@ type Gate struct {
 	gathered int    // waiters for the next round
 	quorum   int    // and how many of them end the gathering
 	crowd    batch.Crowd
+	// probed is the number of the latest probe. It rises with each round, and is never ahead of the boot clock.
+	probed uint64
+	// news, unless it is nil, has those who wait for a lease.
+	news chan struct{}
 	// timed is a round that began at timedAt and has not passed, or zero.
 	timed     uint64
 	timedAt   time.Time
@@ -51,7 +55,7 @@ type Gate struct {
 
 // New makes a gate, through which nothing passes until Run. Probe asks the
 // replicas to confirm the epoch, and must not block.
-func New(probe func(round uint64)) *Gate {
+func New(probe func(number uint64)) *Gate {
 	return &Gate{probe: probe, crowd: batch.Crowd{Few: smallCrowd, Full: fullRound}, wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 }
 
@@ -93,7 +97,7 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			return err
 		}
 		if !round.Barrier {
-			g.probe(round.Number)
+			g.probe(round.Probe)
 		}
 		g.update(func() {
 			g.measuring = false
@@ -126,7 +130,8 @@ func (g *Gate) begin() (Round, batch.Gathering) {
 		g.timed, g.timedAt = g.begun, time.Now()
 	}
 	g.gathered, g.quorum, g.measuring = 0, next.Quorum, true
-	return Round{Number: g.begun}, next
+	g.probed++
+	return Round{Number: g.begun, Probe: g.probed}, next
 }
 
 // Acknowledge takes a replica's ack, and releases the waiters that it covers.
@@ -153,6 +158,10 @@ func (g *Gate) update(change func()) {
 	defer g.releasing.Unlock()
 	g.mu.Lock()
 	change()
+	if g.news != nil {
+		close(g.news)
+		g.news = nil
+	}
 	passed, durable := g.tally.Passed()
 	if g.timed != 0 && passed >= g.timed {
 		g.timed = 0
@@ -183,6 +192,8 @@ func (g *Gate) update(change func()) {
 // Progress is how far a gate has come.
 type Progress struct {
 	Begun, Passed uint64
+	// Probed is the number of the latest probe, which may be sent again.
+	Probed uint64
 	// Measuring says that round Begun is waiting for PostgreSQL.
 	Measuring bool
 	// Durable covers all that the gate has released.
@@ -196,7 +207,7 @@ func (g *Gate) Progress() Progress {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	passed, durable := g.tally.Passed()
-	return Progress{Begun: g.begun, Passed: passed, Measuring: g.measuring, Durable: durable, Acknowledged: g.tally.acknowledged}
+	return Progress{Begun: g.begun, Passed: passed, Probed: g.probed, Measuring: g.measuring, Durable: durable, Acknowledged: g.tally.acknowledged}
 }
 
 // Everywhere is a position that all three seats hold.

@@ -18,8 +18,8 @@ import (
 
 func TestTally(t *testing.T) {
 	type acks = [3]gate.Ack
-	barrier := gate.Round{Number: 1, Reach: 100, Barrier: true}
-	idle := gate.Round{Number: 2, Reach: 100}
+	barrier := gate.Round{Number: 1, Reach: 100, Barrier: true, Probe: 1}
+	idle := gate.Round{Number: 2, Reach: 100, Probe: 2}
 	for name, c := range map[string]struct {
 		rounds []gate.Round
 		acks   acks

@@ -19,13 +19,15 @@ type Round struct {
 	// Barrier says that the round wrote that record. A replica that acknowledges
 	// it has then confirmed the epoch too. Otherwise the round needs a probe.
 	Barrier bool
+	// Probe is the least number of one. All that were sent before the round began have lower ones.
+	Probe uint64
 }
 
 // Ack is a proven replica's word, given while it follows the gate's epoch.
 type Ack struct {
 	// Flushed is the end of its last complete record on disk.
 	Flushed wal.LSN
-	// Probe is the number of the last round whose probe it has seen.
+	// Probe is the highest number of a probe that it has seen.
 	Probe uint64
 }
 
@@ -35,6 +37,8 @@ type Tally struct {
 	acks    [election.Seats]Ack
 	passed  uint64
 	durable wal.LSN
+	// confirmed is the highest probe that either replica has answered.
+	confirmed uint64
 	// acknowledged only tells of progress.
 	acknowledged wal.LSN
 }
@@ -49,7 +53,7 @@ func (t *Tally) Add(round Round) {
 func (t *Tally) Acknowledge(from election.Seat, ack Ack) {
 	last := &t.acks[from]
 	last.Flushed, last.Probe = max(last.Flushed, ack.Flushed), max(last.Probe, ack.Probe)
-	t.acknowledged = max(t.acknowledged, ack.Flushed)
+	t.acknowledged, t.confirmed = max(t.acknowledged, ack.Flushed), max(t.confirmed, ack.Probe)
 	t.settle()
 }
 
@@ -58,7 +62,7 @@ func (t *Tally) Acknowledge(from election.Seat, ack Ack) {
 func (t *Tally) settle() {
 	for i, round := range slices.Backward(t.open) {
 		for _, ack := range t.acks {
-			if ack.Flushed >= round.Reach && (round.Barrier || ack.Probe >= round.Number) {
+			if ack.Flushed >= round.Reach && (round.Barrier || ack.Probe >= round.Probe) {
 				t.passed, t.durable, t.open = round.Number, max(t.durable, round.Reach), t.open[i+1:]
 				return
 			}

@@ -40,9 +40,11 @@ func NewSender() *Sender {
 	return &Sender{wake: make(chan struct{}, 1), prod: make(chan struct{}, 1)}
 }
 
-// Probe asks the replica to confirm the epoch. It never blocks.
-func (s *Sender) Probe(round uint64) {
-	s.probe.Store(round)
+// Probe asks the replica to confirm the epoch. It never blocks. The highest number so far stands for all.
+func (s *Sender) Probe(number uint64) {
+	for last := s.probe.Load(); last < number && !s.probe.CompareAndSwap(last, number); {
+		last = s.probe.Load()
+	}
 	chans.Signal(s.wake)
 }
 

@@ -120,7 +120,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 		if old := p.feeds[peer].Swap(f); old != nil {
 			old.cancel()
 		}
-		f.Probe(p.gate.Progress().Begun) // the epoch's first round began with no replica
+		f.Probe(p.gate.Progress().Probed) // the epoch's first round began with no replica
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zoneproof/internal/election"
+	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/node/pace"
 	"zoneproof/internal/node/seat/vouch"
@@ -81,6 +82,7 @@ func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server, comple
 func (p *primary) Epoch() wal.Epoch                  { return p.epoch }
 func (p *primary) Done() <-chan struct{}             { return p.serving.Done() }
 func (p *primary) Pass(release func(wal.LSN, error)) { p.gate.Pass(release) }
+func (p *primary) Led(at duty.Moment) bool           { return p.gate.Led(at) }
 func (p *primary) Durable() wal.LSN                  { return p.gate.Progress().Durable }
 func (p *primary) Everywhere() wal.LSN               { return p.gate.Everywhere() }
 
@@ -106,10 +108,10 @@ func (p *primary) answer() (durable wal.LSN, unsettled time.Duration) {
 	return p.Durable(), unsettled
 }
 
-func (p *primary) probe(round uint64) {
+func (p *primary) probe(number uint64) {
 	for i := range p.feeds {
 		if f := p.feeds[i].Load(); f != nil {
-			f.Probe(round)
+			f.Probe(number)
 		}
 	}
 }
@@ -128,7 +130,7 @@ func (p *primary) tick(lags [2]time.Duration) {
 	case p.quiet >= idleTicks:
 		p.gate.Pass(func(wal.LSN, error) {})
 	case p.blocked > 0 || !p.established:
-		p.probe(p.last.Begun) // for a replica that has just connected, or just been proven
+		p.probe(p.last.Probed) // for a replica that has just connected, or just been proven
 	}
 
 	// One replica that lags is left behind. If the better one lags, the writes

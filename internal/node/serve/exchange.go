@@ -114,7 +114,10 @@ func (j *job) show(message backend.Message) {
 
 // isProvisional says whether the output may skip the gate (rule 1). Rows are undone
 // with their transaction, but a client may keep a sequence's value in any case.
-func (j *job) isProvisional() bool { return j.wrote && (!j.draws.visible || !j.showsValues) }
+// It may wait to learn that the output has missed no later epoch's write.
+func (j *job) isProvisional() bool {
+	return j.wrote && (!j.draws.visible || !j.showsValues) && !j.onReplica() && j.duty.Primary.Led(j.asked)
+}
 
 // flush sends the output so far, without an outcome.
 func (j *job) flush() {
@@ -124,7 +127,7 @@ func (j *job) flush() {
 	}
 	j.spend(len(j.output))
 	p := j.parcel(j.output, wire.More)
-	p.provisional = j.isProvisional() && !j.mayEnd // or it could hold the result of a commit
+	p.provisional = !j.mayEnd && j.isProvisional() // or it could hold the result of a commit
 	j.release(p)
 	if len(j.output) > backend.LargeBytes {
 		j.spend(0) // it keeps its room until the client has it

@@ -1,20 +1,29 @@
 package serve_test
 
 import (
-	"errors"
 	"testing"
 
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/terse"
+	"github.com/stretchr/testify/require"
+
 	"zoneproof/internal/wire"
 )
 
-// A fenced primary knows only that its gate stays shut.
+// A fenced primary knows only that no replica answers.
 func TestAFencedPrimaryGivesAWriterNoRows(t *testing.T) {
-	n := startNode(t, 2)
-	x := n.begin(block)
-	x.do(wire.Stay, increment(1))
+	n := startNode(t, 4)
+	readers := map[string]*txn{"SELECT n FROM t WHERE k = 2": n.begin(block), manyRows: n.begin(block)}
+	key := 0
+	for _, x := range readers {
+		key++
+		x.do(wire.Stay, increment(key))
+	}
 	n.seat.shutGate()
-	rows := x.do(wire.Stay, query("SELECT n FROM t WHERE k = 2")).rows
-	knownbug.Expect(t, "fenced-writer-reads-stale-rows", terse.Choose(len(rows) > 0, errors.New("it gave a row"), nil), "gave a row")
+	n.seat.fenced.Store(true)
+	for sql, x := range readers {
+		requireSilence(t, x.send(wire.Stay, query(sql)).inbox)
+	}
+	n.seat.become(wire.Joining)
+	for _, x := range readers {
+		require.Empty(t, x.expect(wire.Aborted).Data)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/cache"
@@ -30,6 +31,8 @@ type job struct {
 	*stream
 	*wire.Request
 	first bool
+	// asked is a moment between the request's sending and its snapshots.
+	asked duty.Moment
 	routed
 	// filling takes the answers of a group, or is nil.
 	filling *cache.Filling
@@ -113,6 +116,7 @@ func (j *job) refuseUnserved() {
 
 func (j *job) run() {
 	defer j.survive()
+	j.asked = duty.Now()
 	j.noteDraws()
 	j.noteFreshness()
 	if !j.first && j.cameAsRead {

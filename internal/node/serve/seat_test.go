@@ -27,6 +27,8 @@ type seat struct {
 	pause   atomic.Int64
 	// lagging says that one replica acknowledges nothing.
 	lagging atomic.Bool
+	// fenced says that neither confirms the epoch.
+	fenced atomic.Bool
 	// switchover stands in for the seat's part of a planned failover.
 	switchover func(context.Context, duty.Drain) error
 
@@ -100,6 +102,8 @@ func (s *seat) openGate() {
 	s.shut = false
 	s.releaseAll()
 }
+
+func (s *seat) Led(duty.Moment) bool { return !s.fenced.Load() }
 
 func (*seat) TellReplicas(func() time.Duration) {}
 

@@ -1,0 +1,59 @@
+package gate_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/wal"
+)
+
+func TestALeaseCountsFromItsProbeAndNeedsNoDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		probes, verdicts := make(chan uint64, 8), make(chan bool, 1)
+		g := gate.New(func(number uint64) { probes <- number })
+		ask := func(at duty.Moment) {
+			go func() { verdicts <- g.Led(at) }()
+			synctest.Wait()
+		}
+		ask(duty.Now())
+		g.Acknowledge(1, gate.Ack{Flushed: 100})
+		synctest.Wait()
+		require.Empty(t, verdicts, "a flush doesn't say when the replica still followed")
+		sent := <-probes
+		g.Acknowledge(1, gate.Ack{Probe: sent})
+		require.True(t, <-verdicts)
+		require.True(t, g.Led(duty.Moment(sent)+duty.Moment(gate.Succession/2)))
+
+		late := duty.Moment(sent) + duty.Moment(gate.Succession*4/5)
+		require.False(t, g.Led(late), "a winner with a fast clock may serve by then")
+
+		ctx, end := context.WithCancel(t.Context())
+		go func() { _ = g.Run(ctx, nil) }()
+		ask(late)
+		began := time.Now()
+		end()
+		require.False(t, <-verdicts)
+		require.Zero(t, time.Since(began), "nobody waits for an epoch that has ended")
+	})
+}
+
+func TestALeasesProbeConfirmsNoLaterRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		probes, verdicts := make(chan uint64, 8), make(chan error, 1)
+		g := gate.New(func(number uint64) { probes <- number })
+		go func() { _ = g.Run(t.Context(), func() (wal.LSN, bool, error) { return 100, false, nil }) }()
+		require.False(t, g.Led(duty.Now()))
+		g.Pass(func(_ wal.LSN, err error) { verdicts <- err })
+		synctest.Wait()
+		g.Acknowledge(1, gate.Ack{Flushed: 100, Probe: <-probes})
+		require.Empty(t, verdicts)
+		g.Acknowledge(1, gate.Ack{Flushed: 100, Probe: <-probes})
+		require.NoError(t, <-verdicts)
+	})
+}
