@@ -65,6 +65,13 @@ func (r *Request) code(c *coder) {
 		number(c, &r.ObligationsMet)
 		c.flag(&r.TakesObligations)
 	}
+	if c.version >= 5 {
+		for i := range length(c, &r.Resets) {
+			c.text(&r.Resets[i])
+		}
+		c.flag(&r.EndsResets)
+		number(c, &r.Sent)
+	}
 }
 
 func codeRouting(c *coder, r *owners.Routing) {
@@ -122,6 +129,10 @@ func (s *Step) code(c *coder) {
 		for i := range length(c, &s.Sequences) {
 			c.common(&s.Sequences[i])
 		}
+	}
+	if c.version >= 5 && optional(c, &s.Drawn) {
+		c.common(&s.Drawn.Table)
+		number(c, &s.Drawn.At)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/link"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wal"
 )
 
@@ -105,6 +106,12 @@ type Request struct {
 	ObligationsMet uint64
 	// TakesObligations says that the router will meet those of these steps. Otherwise any fails them.
 	TakesObligations bool
+	// Resets names tables that the transaction has locked against inserts, before it may set a sequence.
+	// EndsResets says that it will set no more, as its end does. Both need version 5.
+	Resets     []string
+	EndsResets bool
+	// Sent is when a request with [Writes] left, by the clock of [Drawn].
+	Sent waits.Moment
 }
 
 // Open says how a stream's transaction must run.
@@ -176,6 +183,17 @@ type Step struct {
 	Context string
 	// Sequences are the interleaved ones that a step which runs a statement may draw from.
 	Sequences []string
+	// Drawn is set if the statement stores values that were drawn before it had its table's lock. It needs version 5.
+	Drawn *Drawn
+}
+
+// Drawn says for which table some values were drawn, and when. If a request's Resets may have
+// outdated them by the time that they are stored, the outcome is WrongCatalog.
+type Drawn struct {
+	// Table is its name with its schema, both quoted.
+	Table string
+	// At is no later than the draw, by the router's own clock.
+	At waits.Moment
 }
 
 // Op is what a step does.

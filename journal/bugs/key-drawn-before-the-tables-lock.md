@@ -1,4 +1,4 @@
-# A serial key was given twice despite `LOCK TABLE` (open after a rollback)
+# A serial key was given twice despite `LOCK TABLE` (open after a failover)
 
 **Found by** an independent tester of short cuts and pooling, in release 0.3.0.
 
@@ -6,17 +6,20 @@
 
 **Cause.** A serial shard key is drawn before the insert reaches any shard. So are the serials of rows for several shards.
 
-**Fix.** A transaction that has set a sequence under such a lock commits as an empty statement of DDL. Shards then take its locked tables for changed, and refuse whatever was planned for them before. The router plans the insert again, and draws again.
-At first every such transaction did so. An independent tester of the fix found that two loaders of different tables then failed each other with 40001. It now takes a write that is waiting for a table.
+**Fix.** Before a transaction may set a sequence under such a lock, its router names the locked tables to every shard. Their nodes keep that in memory, where no rollback undoes it.
+An insert says when its values were drawn. Once it has run, and so has had the lock, its node refuses it if they are older than the end of such a transaction. The router then draws again.
+The node reads that time against the quickest of the link's recent requests, so no two clocks need agree, and a delay on the way counts.
+
+**A first fix** had the transaction commit as an empty statement of DDL. That missed a rollback, a lost client, an insert that had not yet come, and a bound portal of several shards, which kept its keys.
 
 | Not taken | Why |
 |---|---|
 | [Lock the table first](steps-read-before-the-tables-lock.md) | Every such insert would need shard 0, and commit in two phases |
-| Lock on the key's shard, and draw again if that took over 100 ms | One more round trip for each insert, and gaps whenever a machine is slow |
+| Draw again after any `LOCK` | Frequent locks would starve inserts, and fail those in blocks |
 
-**Cost.** Inserts pay nothing. The transaction that sets the sequence then costs what DDL does, and can get 40001 or 40P01 beside other DDL. A waiting write gets 40001 if its block has used that shard before.
+**Cost.** Inserts carry a few more bytes, and make no more requests. The transaction that sets the sequence makes three more rounds. A waiting insert gets 40001 if its block has used that shard before, and so does a `COPY` that has drawn.
 
-**Still open.** A `setval` outlasts a rollback, and the DDL doesn't. So the key is still given twice if the lock's transaction is rolled back or lost, if no write has reached a shard by the commit, which is at least 110 ms after the `setval`, or if only dynamic SQL under `zoneproof.keeps_to_shard` calls `setval`.
-DDL in a transaction of its own would fail the lock's holder too. Left to try: a number for each reset that shards keep outside transactions, and that each key carries.
+**Still open.** A failover frees the lock, and the new primary knows of no reset. The router sends it the waiting insert with its old key.
+To draw again after every failover would give 40001 to inserts of several shards that are now held through one. Left to try: store the tables' names on the shard.
 
-**Test.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`. Its last step is expected to fail.
+**Tests.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`, and those of `node/serve/levels`. `TestKeyDrawnBehindALockThatAFailoverFrees` is expected to fail.

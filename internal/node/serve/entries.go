@@ -69,6 +69,7 @@ func (j *job) finishWrites() {
 	if j.backend.Pending() {
 		j.exchange(stepPart)
 	}
+	j.checkDrawn()
 }
 
 // endWithEntries ends a transaction whose steps have run, once it has their entries.

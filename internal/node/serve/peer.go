@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/node/twophase"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
@@ -32,6 +34,8 @@ type peer struct {
 	streaming sync.WaitGroup
 	calling   sync.WaitGroup
 	calls     atomic.Int32
+	// clock belongs to the goroutine that reads the link.
+	clock levels.RoutersClock
 
 	mu      sync.Mutex
 	streams map[wire.StreamID]*stream
@@ -167,6 +171,7 @@ func (p *peer) onRequest(request *wire.Request) error {
 	if !p.conn.Speaks(4) && len(request.Steps) > 0 {
 		request.Routing = owners.Founded
 	}
+	p.clock.Translate(request, waits.Now())
 	st := p.stream(request.Stream)
 	switch {
 	case st != nil:

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/commits"
 	"zoneproof/internal/node/serve/holds"
+	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
@@ -47,6 +48,7 @@ type stream struct {
 	// cameAsRead says that no pause between writes applied to it.
 	cameAsRead bool
 	draws      draws
+	resetter   levels.Resetter
 	// tenureAtStart is no later than that of its first snapshot.
 	tenureAtStart owners.Tenure
 	session
@@ -89,6 +91,7 @@ func (st *stream) run(request *wire.Request) {
 		if !j.asksOnlyPosition() {
 			st.runInTurn(j)
 		}
+		j.followResets()
 		j.noteSnapshot()
 		if j.End != wire.Stay && !j.misrouted || j.refusal != nil {
 			break
@@ -105,6 +108,7 @@ func (st *stream) run(request *wire.Request) {
 		j.passHold()
 		j.awaitCommits()
 	}
+	st.server.resets.End(&st.resetter)
 	st.commits.End()
 	st.outlastCommits()
 	st.returnBackend()

@@ -171,14 +171,65 @@ func testKeyDrawnBehindALock(t *testing.T, s servers) {
 	const insert, setval = "INSERT INTO parcels DEFAULT VALUES RETURNING k", "SELECT setval('parcels_k_seq', 1)"
 	c.must(`CREATE TABLE parcels (k serial PRIMARY KEY); SELECT zoneproof.shard_table('parcels', 'k');
 		CREATE FUNCTION rewind() RETURNS bigint LANGUAGE sql AS $$ ` + setval + " $$")
-	nextKey := func(lock, set string) error {
+	fills := func(after string) {
+		for range 12 { // past any key that the waiter got
+			require.NoError(t, c.conn.Exec(t.Context(), insert).Close(), after)
+		}
 		c.must("DELETE FROM parcels; " + setval)
+	}
+	fills("nothing")
+	for set, lock := range map[string]string{
+		setval: "LOCK parcels IN EXCLUSIVE MODE", "SELECT rewind()": "LOCK parcels IN SHARE MODE",
+		"SAVEPOINT s; " + setval + "; ROLLBACK TO s": "LOCK parcels",
+	} {
 		waiter := s.behind(t, lock, insert, set)
 		require.Equal(t, []string{` "2"`}, waiter.Rows, "%s: %v", set, waiter.err)
-		return c.conn.Exec(t.Context(), insert).Close()
+		fills(set)
 	}
-	assert.NoError(t, nextKey("LOCK parcels IN EXCLUSIVE MODE", setval))
-	assert.NoError(t, nextKey("LOCK parcels IN SHARE MODE", "SELECT rewind()"))
-	assert.NoError(t, nextKey("LOCK parcels", "SAVEPOINT s; "+setval+"; ROLLBACK TO s"))
-	knownbug.Expect(t, "key-drawn-before-the-tables-lock", nextKey("LOCK parcels", setval+"; ROLLBACK"), "23505")
+
+	for _, waits := range []request{{sql: insert}, {sql: "INSERT INTO parcels VALUES (DEFAULT), (DEFAULT), (DEFAULT), (DEFAULT) RETURNING k", extended: true}} {
+		require.Empty(t, c.do(waits).Code) // a new statement would wait to be described, before it draws
+		fills("nothing")
+		for _, end := range []string{"ROLLBACK", "ROLLBACK TO s", "a hangup"} {
+			holder, waiter, got := connect(t, s.URL(0)), connect(t, s.URL(0)), make(chan answer, 1)
+			holder.must("SET zoneproof.idle_lock_timeout = '1min'; BEGIN; SAVEPOINT s; LOCK parcels IN SHARE MODE")
+			go func() { got <- waiter.do(waits) }()
+			c.awaitWaiter(holder)
+			if holder.must(setval); end == "a hangup" {
+				require.NoError(t, holder.conn.Close(t.Context()))
+			} else {
+				holder.must(end + "; SELECT FROM parcels")
+			}
+			require.Empty(t, (<-got).Code, "%s behind %s", waits.sql, end)
+			fills(waits.sql + " behind " + end)
+			require.NoError(t, holder.conn.Close(t.Context()))
+		}
+	}
+
+	c.must("BEGIN; LOCK parcels; " + setval)
+	assert.Equal(t, [][]string{{"2"}}, c.must(insert), "under its own lock")
+	c.must("COMMIT")
+	waiter := s.behind(t, "LOCK parcels", insert, "INSERT INTO parcels VALUES (3); SELECT setval('parcels_k_seq', 3)")
+	assert.Equal(t, []string{` "4"`}, waiter.Rows, "after the holder has stored its first key: %v", waiter.err)
+}
+
+func TestKeyDrawnBehindALockThatAFailoverFrees(t *testing.T) {
+	t.Parallel()
+	s, cluster := ownServers(t, 2, *icuLocale)
+	c, holder, waiter, got := connect(t, s.URL(0)), connect(t, s.URL(0)), connect(t, s.URL(0)), make(chan answer, 1)
+	const insert = "INSERT INTO parcels DEFAULT VALUES"
+	setval := keysApart(c).Replace("SELECT setval('parcels_k_seq', KB, false)")
+	c.must("CREATE TABLE parcels (k serial PRIMARY KEY); SELECT zoneproof.shard_table('parcels', 'k')")
+	waiter.must(insert) // a new statement would wait to be described, before it draws
+	c.must("DELETE FROM parcels; " + setval)
+	holder.must("SET zoneproof.idle_lock_timeout = '1min'; BEGIN; LOCK parcels")
+	go func() { got <- waiter.do(request{sql: insert}) }()
+	c.awaitWaiter(holder)
+	holder.must(setval)
+	cluster.Kill(s.Primary(1).Name)
+	require.Error(t, holder.conn.Exec(t.Context(), "COMMIT").Close())
+	if (<-got).Code == "40001" {
+		t.Skip("the failover took too long for the insert")
+	}
+	knownbug.Expect(t, "key-drawn-before-the-tables-lock", c.conn.Exec(t.Context(), insert).Close(), "23505")
 }

@@ -152,6 +152,9 @@ func (s *Session) reroute(p *portal) error {
 // substitute gives a portal another statement in the place of the client's. A simple query
 // can't carry values to a shard, so it runs that as a portal of its own.
 func (s *Session) substitute(p *portal, st *statement, values []byte, reword func(error) error) error {
+	if p.statement.drawn != nil {
+		st.drawn = p.statement.drawn
+	}
 	if !p.simple() {
 		p.statement, p.values, p.place = st, values, txn.Place{}
 		return s.choose(p)

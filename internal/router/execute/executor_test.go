@@ -42,6 +42,8 @@ func (f *fakeTx) Flush() error                 { return nil }
 
 func (f *fakeTx) NoteInput() {}
 
+func (f *fakeTx) AnnounceResets(*plan.Plan) error { return nil }
+
 func (f *fakeTx) Confirm(*catalog.Catalog) error { return nil }
 
 func (f *fakeTx) Ask(txn.Question) (pgmsg.Answers, error) { return nil, nil }

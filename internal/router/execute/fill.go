@@ -14,6 +14,8 @@ import (
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/timeword"
+	"zoneproof/internal/waits"
+	"zoneproof/internal/wire"
 )
 
 // chooseFilled gives a portal its statement's filled form.
@@ -81,17 +83,20 @@ func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool)
 	}
 	var asked [][]byte
 	var reading *plan.Plan
+	var drawn *wire.Drawn
 	if form.Ask != "" {
 		if reading, err = s.beginReading(bound, form, choosy); err != nil {
 			return nil, nil, nil, err
 		}
-		if asked, err = s.askValues(form, x); err != nil {
+		if asked, drawn, err = s.askValues(form, x); err != nil {
 			return nil, nil, nil, merge.Unplaced(err)
 		}
 	}
 	filled := &statement{sql: form.SQL, types: x.Params.OIDs, filled: true}
 	values = x.BindValues(asked, x.Formats)
-	if reading != nil {
+	if reading == nil { // or else it had the table's lock first
+		filled.drawn = drawn
+	} else {
 		timed := timeword.Strings(form.Ask) != nil || slices.ContainsFunc(x.Params.Values, timeword.MayBeTime[[]byte])
 		filled, err = s.checkKeys(filled, values, form, reading, timed)
 		if errors.Is(err, errReadsLater) && reading.HasAny(effect.CallsVolatile, effect.Draws) { // it must not run again
@@ -163,24 +168,29 @@ func sharesSnapshot(p *plan.Plan) bool {
 	return p.Has(effect.SharesSnapshot) || plan.CallsReader(p.Effects)
 }
 
-// askValues returns every value of a filled statement's first query.
-func (s *Session) askValues(form *merge.Filled, x merged.Execution) ([][]byte, error) {
+// askValues returns every value of a filled statement's first query. Drawn is set if that has drawn for an insert.
+func (s *Session) askValues(form *merge.Filled, x merged.Execution) (asked [][]byte, drawn *wire.Drawn, _ error) {
 	st, values := &statement{sql: form.Ask, types: x.Params.OIDs}, x.BindValues(nil, nil)
 	if err := s.refresh(st); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	timed, err := s.readsTimeWord(st, x.Params)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if form.Apart && !timed && s.RunsApart(st.plan) && !s.Co.MayHoldSequence(st.plan) {
-		if keys, err := draw.Keys(s.Env, form, st.planned(values)); keys != nil || err != nil {
-			return keys, err
-		}
-		if st.plan.Has(effect.UsesHomeSequence) {
-			s.Co.ExpectDraws(st.plan)
-		}
-		return s.AskApart(st.planned(values))
+	if form.Table != "" && (form.Defaulted != nil || st.plan.Has(effect.Draws)) {
+		drawn = &wire.Drawn{Table: form.Table, At: waits.Now()}
 	}
-	return s.NestedValues(st.planned(values).Query)
+	if !form.Apart || timed || !s.RunsApart(st.plan) || s.Co.MayHoldSequence(st.plan) {
+		asked, err = s.NestedValues(st.planned(values).Query)
+		return asked, drawn, err
+	}
+	if asked, err = draw.Keys(s.Env, form, st.planned(values), drawn); asked != nil || err != nil {
+		return asked, drawn, err
+	}
+	if st.plan.Has(effect.UsesHomeSequence) {
+		s.Co.ExpectDraws(st.plan)
+	}
+	asked, err = s.AskApart(st.planned(values))
+	return asked, drawn, err
 }

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/rewrite"
+	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wire"
 )
 
@@ -40,13 +41,16 @@ func (late) run(s *Session, p *portal, maxRows uint32) error {
 	if err != nil {
 		return err
 	}
-	return s.run(chosen, maxRows)
+	if err = s.run(chosen, maxRows); chosen.undrawn != nil && txn.IsStale(err) {
+		s.setPortal(p.name, p) // which may still owe its description
+	}
+	return err
 }
 
 // routeLate replaces such a portal with one that has a route. No batch may be pending.
 func (s *Session) routeLate(p *portal) (*portal, error) {
 	chosen := &portal{name: p.name, statement: p.statement, values: p.values, bound: p.bound}
-	if err := s.choose(chosen); err != nil {
+	if err := s.chooseDrawn(chosen); err != nil {
 		return nil, err
 	}
 	if err := p.checkBinding(s.Env); err != nil { // that may have brought a newer catalog
@@ -59,6 +63,23 @@ func (s *Session) routeLate(p *portal) (*portal, error) {
 	}
 	s.setPortal(p.name, chosen)
 	return chosen, nil
+}
+
+// chooseDrawn is choose, for a portal whose Execute may start over without its Bind. Values that it has drawn may be outdated by then.
+func (s *Session) chooseDrawn(p *portal) error {
+	st, values, acted := p.statement, p.values, s.Acted()
+	if err := s.choose(p); err != nil || p.onShard() || p.statement.drawn == st.drawn || s.Acted() != acted {
+		return err
+	}
+	p.undrawn = &portal{name: p.name, plan: st.plan, statement: st, values: stepwise.Clone(values), executor: late{}}
+	return nil
+}
+
+// drawAgain leaves it to such a portal's next Execute to do that.
+func (s *Session) drawAgain(p *portal) {
+	again := *p.undrawn
+	again.text, again.clients, again.bound, again.owesDescription = p.text, p.clients, p.bound, p.owesDescription
+	s.setPortal(p.name, &again)
 }
 
 // routeNamed routes the portal that a FETCH, MOVE or CLOSE names, if it is such a one.

@@ -44,7 +44,9 @@ func (s *Session) chooseRewritten(p *portal, st *statement, values []byte, refus
 	if err != nil {
 		return p.statement.inQuery(err)
 	}
+	drawn := st.drawn
 	st, values = statementOf(last)
+	st.drawn = drawn
 	if refusal == nil {
 		return s.substitute(p, st, values, func(err error) error { return err })
 	}

@@ -40,7 +40,6 @@ func (s *Session) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *
 	s.Tx.FollowCursors(p, &at.Basis)
 	at.WritesRows, at.Ticks = p.Has(effect.CodeWrites) && !at.Footprint.Empty(), p.Ticks()
 	s.Tx.Expect(p)
-	s.Tx.FollowSetvals(p)
 	at.Needs = p.Needs(scope.Catalog)
 	s.Tx.Need(at.Needs)
 	if s.Tx.Dynamic.Shown() && (p.Kind == plan.Fetch || p.Has(effect.Fetches)) { // code may have opened the cursor

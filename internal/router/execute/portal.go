@@ -34,6 +34,8 @@ type portal struct {
 	bound           binding
 	// pace is set for rows that it has locked ahead of the client's reading.
 	pace *limited.Pace
+	// undrawn is how it was before values were drawn for it, if they may be drawn again.
+	undrawn *portal
 }
 
 // simple reports whether it is a simple query's. That has no Bind or Describe, so its
@@ -62,6 +64,9 @@ func (p *portal) size() (bytes int) {
 	if p.onShard() {
 		return bytes
 	}
+	if p.undrawn != nil {
+		bytes += p.undrawn.size()
+	}
 	return bytes + len(p.values) + p.statement.size()
 }
 
@@ -76,7 +81,7 @@ func (s *Session) bind(name string, st *statement, values []byte) (*portal, erro
 }
 
 func (s *Session) bindPortal(p *portal) error {
-	if err := s.choose(p); err != nil {
+	if err := s.chooseDrawn(p); err != nil {
 		return err
 	}
 	if err := s.names.admitPortal(p.name, len(p.name)+p.size()); err != nil {
@@ -96,7 +101,7 @@ func (s *Session) bindPortal(p *portal) error {
 // firstStep is the one that brings a portal's text to a shard: all of a simple query, or else a Bind.
 func (s *Session) firstStep(p *portal) (step wire.Step, err error) {
 	st, at := p.statement, &p.place
-	step = wire.Step{Op: wire.Query, SQL: st.sql, Flags: at.Flags}
+	step = wire.Step{Op: wire.Query, SQL: st.sql, Flags: at.Flags, Drawn: st.drawn}
 	if !p.plan.Plain() {
 		step.SQL, err = s.rewritten(p)
 	}
@@ -152,16 +157,24 @@ func (s *Session) execute(p *portal, maxRows uint32) error {
 }
 
 // run runs a portal.
-func (s *Session) run(p *portal, maxRows uint32) error {
+func (s *Session) run(p *portal, maxRows uint32) (err error) {
 	if s.constraints.Concerns(p.plan) {
-		return s.constraints.Run(s.Env, p.plan, func() error { return s.runPastKeys(p, maxRows) })
+		err = s.constraints.Run(s.Env, p.plan, func() error { return s.runPastKeys(p, maxRows) })
+	} else {
+		s.constraints.Note(s.Env, p.plan)
+		err = s.runPastKeys(p, maxRows)
 	}
-	s.constraints.Note(s.Env, p.plan)
-	return s.runPastKeys(p, maxRows)
+	if p.undrawn != nil && txn.IsStale(err) {
+		s.drawAgain(p)
+	}
+	return err
 }
 
 // runPastKeys is for a setval. That holds at once, so its transaction neither goes on nor frees a lock while some router has keys from before it.
 func (s *Session) runPastKeys(p *portal, maxRows uint32) error {
+	if err := s.Co.AnnounceResets(p.plan); err != nil {
+		return err
+	}
 	if !p.plan.HasAny(effect.SetsHomeSequence, effect.SetsSequence) || s.Alone() && !p.plan.Has(effect.TransactionLock) {
 		return s.handOver(p, maxRows)
 	}

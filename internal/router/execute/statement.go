@@ -36,6 +36,8 @@ type statement struct {
 	fixed bool
 	// filled marks one that the router wrote in the place of the client's.
 	filled bool
+	// drawn is set if that has values which were drawn before its table was locked.
+	drawn *wire.Drawn
 	// asOwner is as in an [executor.Query].
 	asOwner string
 	// guarded marks one whose casts of text it has guarded. Doing so again and again would end the router.
@@ -84,7 +86,7 @@ func (s *Session) refresh(st *statement) error {
 	if err = s.Admit(p, err); err != nil {
 		return err
 	}
-	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, asOwner: st.asOwner, bytes: st.bytes}
+	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, drawn: st.drawn, asOwner: st.asOwner, bytes: st.bytes}
 	if s.timeWords.Get(st.sql, timeword.MayBeInSQL) {
 		next.timeStrings = timeword.Strings(st.sql)
 	}

@@ -21,9 +21,9 @@ import (
 // Serials describes the columns of a divided INSERT that may draw from an interleaved sequence. PostgreSQL
 // would draw in the order of the source, and ORMs count on that to pair the values with their objects.
 type Serials struct {
-	// Table is its name, as the statement has it.
-	Table   string
-	Columns []string
+	// Table is its name as the statement has it, and Qualified has its schema too.
+	Table, Qualified string
+	Columns          []string
 	// Unordered says that the rows can't be given their values beforehand.
 	Unordered bool
 	// InCode are the columns whose default draws inside a function, where no value can take the place of the call.
@@ -116,7 +116,7 @@ func (p *Plan) Serials() *Serials { return p.placement.division.serials }
 
 func (u *drawUses) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Serials {
 	source, name := stmt.GetSelectStmt().GetSelectStmt(), stmt.GetRelation()
-	s := &Serials{Table: ast.Spelled(name), given: table.Columns, positional: len(stmt.GetCols()) == 0}
+	s := &Serials{Table: ast.Spelled(name), Qualified: pgx.Identifier{table.Schema, table.Name}.Sanitize(), given: table.Columns, positional: len(stmt.GetCols()) == 0}
 	s.overridden = stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE
 	width, _ := ast.WidthOf(source)
 	defaulted := func(meaning *catalog.Relation, name string) bool {

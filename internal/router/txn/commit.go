@@ -13,7 +13,7 @@ func (co *Coordinator) Commit() error {
 	if err := co.Obligations().meetDeferred(); err != nil {
 		return err
 	}
-	if err := co.outdateKeys(); err != nil {
+	if err := co.endResets(); err != nil {
 		return err
 	}
 	return co.commitChecked()

@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -161,6 +162,9 @@ func (x *exchange) start() {
 	if co.carried.beforeSend(x) != nil {
 		x.unsent = errNoDoor
 		return
+	}
+	if x.has(wire.Writes) {
+		x.request.Sent = waits.Now()
 	}
 	x.unsent = p.stream.Send(&x.request)
 }

@@ -4,17 +4,21 @@ import (
 	"encoding/json"
 	"slices"
 
-	"zoneproof/internal/owners"
+	"github.com/jackc/pgx/v5"
+
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/terse"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
-// TakeKeys returns values for a shard key from the router's stock, or nil if the session must draw them itself.
-func (co *Coordinator) TakeKeys(order sequence.Order) ([][]byte, error) {
+// TakeKeys returns values for a shard key from the router's stock, and when they were asked for.
+// They are nil if the session must draw them itself.
+func (co *Coordinator) TakeKeys(order sequence.Order) ([][]byte, waits.Moment, error) {
 	co.Tx.drawsBeside(nil, order.Sequence)
 	co.Tx.levels.TakesKeys = true
 	defer func() { co.Tx.levels.TakesKeys = false }()
@@ -36,40 +40,67 @@ func (co *Coordinator) MayHoldSequence(p *plan.Plan) bool {
 // OutlastKeys follows a statement that may have set one.
 func (co *Coordinator) OutlastKeys() { co.Tx.levels.Rivalry.Outlast() }
 
-// FollowSetvals is shown each statement, for outdateKeys.
-func (tx *transaction) FollowSetvals(p *plan.Plan) {
-	t := &tx.levels
-	t.BarsInserts = t.BarsInserts || p.Has(effect.BarsInserts)
-	t.SetsUnderLock = t.SetsUnderLock || t.BarsInserts && p.HasAny(effect.SetsSequence, effect.SetsHomeSequence)
+const barredSQL = `SELECT DISTINCT object_names[1], object_names[2]
+	FROM pg_catalog.pg_lock_status(), pg_catalog.pg_identify_object_as_address('pg_catalog.pg_class'::pg_catalog.regclass, relation, 0)
+	WHERE pid OPERATOR(pg_catalog.=) zoneproof.backend_pid() AND relation IS NOT NULL AND type OPERATOR(pg_catalog.=) 'table'
+		AND mode OPERATOR(pg_catalog.=) ANY ('{ShareLock,ShareRowExclusiveLock,ExclusiveLock,AccessExclusiveLock}')`
+
+// AnnounceResets comes before each statement runs. PostgreSQL draws an insert's values once it has the table's lock, but a router
+// draws them first. So before a transaction may set a sequence under such a lock, it names its tables to every shard.
+// Those then refuse what was drawn before it set its last, however the transaction ends, and its router draws again.
+func (co *Coordinator) AnnounceResets(p *plan.Plan) error {
+	t := &co.Tx.levels
+	if p.Kind == plan.DDL || p.Has(effect.BarsInserts) {
+		t.BarsInserts = true
+		return nil
+	}
+	if !t.BarsInserts || !p.HasAny(effect.SetsSequence, effect.SetsHomeSequence) {
+		return nil
+	}
+	if err := co.Flush(); err != nil || len(co.Tx.parts) < 2 || co.Tx.part(0) == nil {
+		return err
+	}
+	var answers pgmsg.Answers
+	step := OwnStep(barredSQL)
+	step.Flags = wire.NoSnapshot
+	if err := co.newExchange(co.Tx.part(0), []wire.Step{step}, wire.Stay, &answers).run(); err != nil {
+		return err
+	}
+	var tables []string
+	for _, row := range answers.Rows() {
+		tables = append(tables, pgx.Identifier{string(row[0]), string(row[1])}.Sanitize())
+	}
+	var err error
+	if tables != nil {
+		t.Resets, err = true, co.tellResets(tables)
+	}
+	t.BarsInserts = err != nil
+	return err
 }
 
-// outdateKeys comes before a commit. PostgreSQL draws an insert's values once it has the table's lock, but a router draws them first.
-// So a transaction that has set a sequence under such a lock ends as DDL if a write is waiting. That names the tables that it has locked.
-// Their shards then refuse each insert that was planned before, and its router draws again.
-func (co *Coordinator) outdateKeys() error {
-	tx := &co.Tx
-	if !tx.levels.SetsUnderLock || co.View.Map().Shards() == 1 || co.readOnlyForGood() {
+// endResets comes before a commit, which frees the shards' locks at different times. What is drawn once the first is free must suit them all.
+func (co *Coordinator) endResets() error {
+	defers := func(r catalog.Relation) bool {
+		return slices.ContainsFunc(r.Hooks, func(h catalog.Hook) bool { return h.Deferrable })
+	}
+	if !co.Tx.levels.Resets || slices.ContainsFunc(co.Catalog().Relations, defers) { // a trigger may yet call setval
 		return nil
 	}
 	if err := co.Flush(); err != nil {
 		return err
 	}
-	waiting, err := co.AskEach("SELECT 1 FROM pg_catalog.pg_lock_status() WHERE NOT granted AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock' LIMIT 1")
-	if tx.ending = err != nil; tx.ending || !slices.ContainsFunc(waiting, func(rows pgmsg.Answers) bool { return rows.First() != nil }) {
-		return err
-	}
-	under, basis := co.Catalog(), owners.Basis{Map: co.View.Map(), Rows: owners.Rows{Use: owners.Whichever}}
-	nothing := Request{Steps: []wire.Step{{Op: wire.Query, SQL: "SELECT", Flags: wire.DDL | wire.Writes}}, Catalog: under, Basis: &basis, Scope: wire.ManyShards}
-	for _, shards := range [][]int{{0}, co.AllShards()[1:]} { // all DDL takes its turn on shard 0
-		if err := co.Run(Fan{Shards: shards, Request: func(int) Request { return nothing }}); err != nil {
-			if tx.ending = true; IsStale(err) {
-				return TooLate(err)
-			}
-			return err
-		}
-	}
-	tx.Define(under.Version)
-	return nil
+	err := co.tellResets(nil)
+	co.Tx.ending = err != nil
+	return err
+}
+
+// tellResets ends them if it is given no tables.
+func (co *Coordinator) tellResets(tables []string) error {
+	return co.onEach(slices.Clone(co.Tx.parts), func(p *part) *exchange {
+		x := co.newExchange(p, nil, wire.Stay, nil)
+		x.request.Resets, x.request.EndsResets = tables, tables == nil
+		return x
+	})
 }
 
 // These stand for sequences whose names are not known. See 07_sequences_recalled.sql in node/schema.

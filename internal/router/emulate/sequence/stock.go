@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
@@ -62,8 +63,8 @@ type Order struct {
 	Draw func(count int) ([][]byte, error)
 }
 
-// Take returns nil and no error if the session must draw for itself, as a rival.
-func (s *Stock) Take(ctx context.Context, o Order) ([][]byte, error) {
+// Take returns keys, and when they were asked for. It returns none and no error if the session must draw for itself, as a rival.
+func (s *Stock) Take(ctx context.Context, o Order) ([][]byte, waits.Moment, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	came, sh := time.Now(), s.shelfOf(o.Sequence)
@@ -72,7 +73,7 @@ func (s *Stock) Take(ctx context.Context, o Order) ([][]byte, error) {
 	for !s.suits(sh, &o, came) {
 		if sh.drawing == nil {
 			if err := s.draw(sh, &o); err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 			break
 		}
@@ -81,10 +82,10 @@ func (s *Stock) Take(ctx context.Context, o Order) ([][]byte, error) {
 		s.mu.Unlock()
 		chans.SleepUnless(ctx, drawPatience-time.Since(came), drawing)
 		if s.mu.Lock(); !chans.Closed(drawing) {
-			return nil, nil
+			return nil, 0, nil
 		}
 	}
-	return sh.give(o.Count), nil
+	return sh.give(o.Count), waits.Now() - waits.Moment(time.Since(sh.asked)), nil
 }
 
 func (s *Stock) shelfOf(sequence string) *shelf {

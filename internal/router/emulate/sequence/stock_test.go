@@ -27,7 +27,7 @@ func (h *home) draw(count int) (keys [][]byte, _ error) {
 }
 
 func (h *home) take(t *testing.T, s *Stock, since time.Time) int64 {
-	keys, err := s.Take(t.Context(), Order{Sequence: "s", Count: 1, Since: since, Draw: h.draw})
+	keys, _, err := s.Take(t.Context(), Order{Sequence: "s", Count: 1, Since: since, Draw: h.draw})
 	assert.NoError(t, err)
 	key, _ := strconv.ParseInt(string(keys[0]), 10, 64) // zero fails every check
 	return key
@@ -106,7 +106,7 @@ func TestAStockYieldsToWhatElseUsesItsSequence(t *testing.T) {
 		assert.Greater(t, h.take(t, &s, time.Time{}), set, "after a setval through another router")
 
 		denied := errors.New("permission denied")
-		_, err := s.Take(t.Context(), Order{Sequence: "s", Count: 1, Right: Right{Role: "guest"}, Draw: func(int) ([][]byte, error) { return nil, denied }})
+		_, _, err := s.Take(t.Context(), Order{Sequence: "s", Count: 1, Right: Right{Role: "guest"}, Draw: func(int) ([][]byte, error) { return nil, denied }})
 		assert.ErrorIs(t, err, denied)
 	})
 }
@@ -115,13 +115,13 @@ func TestNobodyWaitsLongForAnothersDraw(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s Stock
 		go func() {
-			_, _ = s.Take(t.Context(), Order{Count: 1, Draw: func(int) ([][]byte, error) {
+			_, _, _ = s.Take(t.Context(), Order{Count: 1, Draw: func(int) ([][]byte, error) {
 				<-t.Context().Done()
 				return nil, t.Context().Err()
 			}})
 		}()
 		synctest.Wait()
-		keys, err := s.Take(t.Context(), Order{Count: 1})
+		keys, _, err := s.Take(t.Context(), Order{Count: 1})
 		require.NoError(t, err)
 		require.Nil(t, keys)
 	})

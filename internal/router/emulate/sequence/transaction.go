@@ -5,8 +5,9 @@ import "zoneproof/internal/wire"
 // Transaction is one transaction's dealings with its router's Levels. The zero value is ready.
 type Transaction struct {
 	Rivalry Rivalry
-	// BarsInserts says that it has locked a sharded table against inserts, and SetsUnderLock that it may then have set a sequence.
-	BarsInserts, SetsUnderLock bool
+	// BarsInserts says that it may have locked a sharded table against inserts, and has yet to tell the shards of a reset under that lock.
+	// Resets says that it has told them of one.
+	BarsInserts, Resets bool
 	// Drawn lists the sequences from which it may have drawn, and TakesKeys says that it is now doing so for the Stock.
 	Drawn     []string
 	TakesKeys bool

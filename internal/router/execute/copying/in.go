@@ -34,6 +34,8 @@ type copyIn struct {
 	plan  *plan.Plan
 	place *txn.Place
 	bind  wire.Step
+	// drawn is set once the router has drawn values for its rows.
+	drawn *wire.Drawn
 
 	dealer *copyrows.Dealer
 	// dealing says that a row has had its shard chosen, and unsteady is why steps could not be kept out before that.

@@ -79,6 +79,7 @@ func (k *keySupply) next() (key []byte, err error) {
 
 // ask must go outside the transaction once its parts are busy with the COPY.
 func (k *keySupply) ask() ([][]byte, error) {
+	k.noteDraw()
 	var formats []int16
 	if k.plan.Copy().Format.Binary {
 		formats = []int16{pgtype.BinaryFormatCode}

@@ -159,6 +159,7 @@ func (c *copySerials) drawer(shards []int, outside bool) draw.Drawer {
 
 // draw gives each column values for so many rows. Idle says that no part of the transaction is, or may be, busy with the COPY.
 func (c *copySerials) draw(d draw.Drawer, count int, idle bool) error {
+	c.noteDraw()
 	if err := c.survey(d); err != nil {
 		return err
 	}

@@ -5,12 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/rewrite"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
@@ -67,8 +70,16 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 	return sh, nil
 }
 
+// noteDraw comes before the router draws values for the rows.
+func (c *copyIn) noteDraw() {
+	if table := c.plan.Copy().Table; c.drawn == nil && table != nil && table.Numbered != nil {
+		c.drawn = &wire.Drawn{Table: pgx.Identifier{table.Schema, table.Name}.Sanitize(), At: waits.Now()}
+	}
+}
+
 func (sh *copyShare) request(op wire.Op, data []byte) txn.Request {
 	at, bind := sh.place, sh.bind
+	bind.Drawn = sh.drawn
 	if op == wire.CopyStream && sh.mayPause() {
 		bind.SQL = rewrite.RowByRow(bind.SQL)
 	}

@@ -10,6 +10,7 @@ import (
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/sql/effect"
+	"zoneproof/internal/wire"
 )
 
 // These are the defaults that only draw, as the catalog spells them.
@@ -21,7 +22,8 @@ var (
 const identitySQL = "SELECT pg_catalog.pg_get_serial_sequence(coalesce(pg_catalog.pg_partition_root(%s), %[1]s)::pg_catalog.text, %s)"
 
 // Keys returns what a form's Ask would, if that only draws keys, and spares shard 0 a request if it can. Otherwise it returns nil.
-func Keys(s *executor.Env, form *merge.Filled, ask executor.Planned) ([][]byte, error) {
+// It sets drawn back if they were asked for earlier.
+func Keys(s *executor.Env, form *merge.Filled, ask executor.Planned, drawn *wire.Drawn) ([][]byte, error) {
 	if form.Keys == 0 {
 		return nil, nil
 	}
@@ -34,7 +36,7 @@ func Keys(s *executor.Env, form *merge.Filled, ask executor.Planned) ([][]byte, 
 	case ask.Plan.Sequences != nil, s.Fleet.Mixed(): // release 0.2.0 answers a setval without outlasting a stock
 		return nil, nil
 	}
-	return s.Co.TakeKeys(sequence.Order{
+	keys, asked, err := s.Co.TakeKeys(sequence.Order{
 		Sequence: name, Right: sequence.Right{Role: s.Role().Name, SQL: form.KeyDefault, Catalog: ask.Scope.Catalog.Version}, Count: form.Keys, Since: s.Since,
 		Draw: func(count int) ([][]byte, error) {
 			q, err := s.Nested.PlanNested(executor.Query{
@@ -47,6 +49,10 @@ func Keys(s *executor.Env, form *merge.Filled, ask executor.Planned) ([][]byte, 
 			return s.AskApartOn(0, q)
 		},
 	})
+	if keys != nil && drawn != nil {
+		drawn.At = asked
+	}
+	return keys, err
 }
 
 // sequenceOf returns the name of the one whose value a default is, or nothing.

@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
@@ -38,7 +39,8 @@ type Tx interface {
 	Confirm(under *catalog.Catalog) error
 
 	// These keep a shard key's values rising.
-	TakeKeys(order sequence.Order) ([][]byte, error)
+	TakeKeys(order sequence.Order) ([][]byte, waits.Moment, error)
+	AnnounceResets(p *plan.Plan) error
 	ExpectDraws(p *plan.Plan)
 	OutlastKeys()
 	MayHoldSequence(p *plan.Plan) bool

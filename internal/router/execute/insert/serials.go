@@ -10,6 +10,7 @@ import (
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
@@ -28,6 +29,9 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	spread := len(in.place.Shards) > 1 && rows > 1
 	if err != nil || rows == 0 || !spread && !serials.Computed.AtHome {
 		return drawn, err
+	}
+	if d.Outside && in.steps[0].Drawn == nil { // or else the transaction has the table's lock by now
+		in.steps[0].Drawn = &wire.Drawn{Table: serials.Qualified, At: waits.Now()}
 	}
 	drawn = plan.Drawn{Columns: map[string]*plan.Serial{}, Width: width}
 	if serials.Computed.InTrigger && spread {
