@@ -26,6 +26,8 @@ type ObligationKind uint8
 const (
 	// NewUnique is a unique index that DDL has made. It has no Key.
 	NewUnique ObligationKind = 'u'
+	// ListedKeys may follow that in a DO block. Its Key has 16 hex digits for each key that the index then had.
+	ListedKeys ObligationKind = 'k'
 	// StoredKey is a key that a row has got.
 	StoredKey ObligationKind = 's'
 	// ProposedKey is that of a row which ON CONFLICT may skip.

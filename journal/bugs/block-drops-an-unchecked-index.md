@@ -1,17 +1,16 @@
-# A block could make a unique index over duplicates, if it dropped it again (partly open)
+# A block could make a unique index over duplicates, if it dropped or undid it again (fixed)
 
-**Found by** an independent tester of clients, as a lead, and by a developer.
+**Found by** an independent tester of clients, as a lead, and by a developer. A tester of the first fix showed the form with a handler.
 
-**How it showed.** A migration tests for duplicates by making a unique index in a `DO` block, and dropping it. The block succeeded if the duplicates were on different shards.
+**How it showed.** A migration tests for duplicates by making a unique index in a `DO` block, and dropping it or raising an error that it catches. The block succeeded if the duplicates were on different shards.
 
 **Cause.** The router compares the shards' keys after the statement, when the index is gone.
 
-**Fix.** Such a block gets 0A000, and is undone.
+**Wrong at first.** A block that might have dropped the index was refused, even with no duplicate. One whose handler undid it still passed.
 
-**Cost.** It is refused even if there is no duplicate. So is a block that drops anything, and whose handler undoes a new unique index.
+**Fix.** In a block that may do either, each shard reports digests of the index's keys as soon as it is made, and the router compares those.
+A duplicate gives 0A000, as any violation across shards does in a block, since a handler might have caught it.
 
-An independent tester also had one refused that makes a table `LIKE` a sharded one, and drops it.
+**Cost.** Such a block reads the table once more for each new index. If a shard has more than its share of 500,000 keys, or has not been migrated, the block is refused if the index is gone at its end.
 
-**Still open.** That tester showed that a block still succeeds if a handler undoes the index. Nothing is stored. To refuse it would end blocks that are right today.
-
-**Test.** `TestSpanningConstraints/unique_definitions`, whose subtest is expected to fail.
+**Test.** `TestSpanningConstraints/unique_definitions`.

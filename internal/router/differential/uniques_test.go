@@ -236,10 +236,14 @@ func testUniqueDefinitions(t *testing.T, s servers) {
 	w.cluster.refused("DO 'BEGIN ALTER TABLE sold ADD UNIQUE (code); EXCEPTION WHEN unique_violation THEN END'",
 		"DO 'BEGIN CREATE UNIQUE INDEX tried ON sold (code); DROP INDEX tried; END'",
 		"DO 'BEGIN ALTER TABLE sold ADD CONSTRAINT tried UNIQUE (code); ALTER TABLE sold DROP CONSTRAINT tried; CREATE UNIQUE INDEX ON sold (code, id); END'")
-	t.Run("undone by a handler", func(t *testing.T) {
-		w.expectDifference(t, "block-drops-an-unchecked-index",
-			"DO 'BEGIN CREATE UNIQUE INDEX ON sold (code); RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END'", `"" in place of "23505"`)
-	})
+	const undone = "DO 'BEGIN %s; RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END'"
+	w.cluster.refused(fmt.Sprintf(undone, "CREATE UNIQUE INDEX ON sold (code)"),
+		fmt.Sprintf(undone, "CREATE UNIQUE INDEX ON sold (code, id); CREATE UNIQUE INDEX ON sold (code) WHERE code > ''t''"),
+		fmt.Sprintf(undone, "ALTER TABLE sold ADD more text; ALTER TABLE sold ALTER more TYPE text USING code; ALTER TABLE sold ADD UNIQUE (more)"))
+	w.same(fmt.Sprintf(undone, "ALTER TABLE sold ADD more text UNIQUE"))
+	w.same(fmt.Sprintf(undone, "DROP INDEX IF EXISTS tried; CREATE UNIQUE INDEX ON sold (code) WHERE code < ''t''"))
+	w.must("DO 'BEGIN CREATE UNIQUE INDEX tried ON sold (code, id); DROP INDEX tried; END'")
+	w.must("DO 'BEGIN CREATE TABLE alike (LIKE sold INCLUDING INDEXES); DROP TABLE alike; END'")
 	w.must("DO 'BEGIN CREATE UNIQUE INDEX kept ON sold (code, id); DROP INDEX IF EXISTS tried; END'; DROP INDEX kept")
 	w.same("DO 'BEGIN ALTER TABLE sold ADD UNIQUE (id, code); RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END'")
 	w.must("ALTER TABLE sold DROP code, DROP CONSTRAINT sold_pkey")

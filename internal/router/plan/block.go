@@ -2,7 +2,6 @@ package plan
 
 import (
 	"regexp"
-	"slices"
 
 	"zoneproof/internal/sql/effect"
 
@@ -29,7 +28,6 @@ func planDo(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		plan := ddlPlan()
 		plan.Tag = "DO"
 		plan.Effects.AddIf(a.Has(effect.ForeignKeyAcross), effect.ForeignKeyAcross)
-		plan.Effects.AddIf(a.Has(effect.Drops), effect.Drops)
 		if a.Has(effect.AltersSpanning) {
 			plan.Alteration = &Alteration{Unlisted: true}
 		}
@@ -78,14 +76,5 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	plan, err := planDefinition(a.Names, stmt)
 	a.AddIf(err != nil || plan.Kind != DDL || plan.Bulk() || plan.Has(effect.ForeignKeyAcross) || plan.placement.refusal != nil, effect.Irregular)
 	a.AddIf(err == nil && plan.Alteration != nil, effect.AltersSpanning)
-	a.AddIf(mayDropIndex(stmt), effect.Drops)
 	f.keyChecks.add(a.Names, stmt)
-}
-
-func mayDropIndex(stmt proto.Message) bool {
-	alter, _ := stmt.(*pg.AlterTableStmt)
-	return ast.TypeName(stmt) == "DropStmt" || slices.ContainsFunc(alter.GetCmds(), func(command *pg.Node) bool {
-		kind := command.GetAlterTableCmd().GetSubtype()
-		return kind == pg.AlterTableType_AT_DropConstraint || kind == pg.AlterTableType_AT_DropColumn
-	})
 }

@@ -151,8 +151,6 @@ const (
 	// ForeignKeyAcross adds a foreign key that a row on another shard might have satisfied. CatchesViolation joins it for a block that may catch a shard's error.
 	ForeignKeyAcross
 	CatchesViolation
-	// Drops is for a block that may drop an index.
-	Drops
 	// AltersSpanning is a block's DDL that PostgreSQL may refuse while a foreign key that spans shards has deferred checks.
 	AltersSpanning
 	// CascadesToCode runs any code of sharded rows to which a write of one cascades.

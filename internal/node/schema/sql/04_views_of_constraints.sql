@@ -154,6 +154,8 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE zoneproof.installation SET format = 2 WHERE format = 1; -- which release 0.2.0 refuses to serve
     PERFORM zoneproof.oblige(kind, id, '') WHERE NOT zoneproof.repeats_lost_ddl();
+    PERFORM zoneproof.set_config('zoneproof.new_uniques', concat(current_setting('zoneproof.new_uniques', true), ' ', id), true) -- for report_new_keys
+    WHERE kind = 'u' AND NOT zoneproof.repeats_lost_ddl();
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.report_constraint FROM PUBLIC;
 

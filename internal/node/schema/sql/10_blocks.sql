@@ -28,3 +28,25 @@ RETURN (SELECT encode(sha256(digest || convert_to(concat(
         format('%s %s', relid::regclass, attname) t),
     (SELECT string_agg(m, ' ' ORDER BY m COLLATE "C") FROM pg_auth_members, format('%s %s', roleid::regrole, member::regrole) m)
 ), 'UTF8')), 'hex') FROM zoneproof.block_ddl);
+
+-- A router compares the shards' keys of a new unique index after the block, which may have undone or dropped it by then.
+-- So this reports their digests as soon as it is made, unless they are too many, or the role can't list them.
+CREATE OR REPLACE FUNCTION zoneproof.report_new_keys() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    most constant integer := 500000 / zoneproof.shard_count();
+    id integer;
+    digests text;
+BEGIN
+    FOR id IN
+        SELECT number[1] FROM regexp_matches(current_setting('zoneproof.new_uniques'), '[0-9]+', 'g') AS number
+        WHERE zoneproof.shard_count() > 1 AND zoneproof.own_current_query() ~* 'exception|drop|type'
+    LOOP
+        BEGIN
+            SELECT concat(string_agg(encode(substr(zoneproof.key_digest(id, key), 1, 8), 'hex'), '')) INTO digests
+            FROM (SELECT key FROM zoneproof.list_keys(id) WHERE key IS NOT NULL LIMIT most + 1) AS listed HAVING count(*) <= most;
+            PERFORM zoneproof.oblige('k', id, digests) WHERE FOUND;
+        EXCEPTION WHEN OTHERS OR assert_failure THEN
+        END;
+    END LOOP;
+END $$;

@@ -143,7 +143,9 @@ BEGIN
     ELSIF zoneproof.maintains_indexes(tg_tag, callers) THEN
         PERFORM zoneproof.leave_unfinished(tg_tag);
     ELSIF callers = '' OR zoneproof.note_block_ddl(callers) THEN
+        PERFORM zoneproof.set_config('zoneproof.new_uniques', '', true) WHERE callers <> '';
         PERFORM zoneproof.touch_named(), zoneproof.repair_tables();
+        PERFORM zoneproof.report_new_keys() WHERE callers <> '';
         PERFORM zoneproof.drop_copied_moving_indexes() WHERE tg_tag IN ('CREATE TABLE', 'CREATE SCHEMA');
     END IF;
 END $$;

@@ -13,7 +13,6 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
-	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
@@ -68,30 +67,20 @@ func validateNew(s *executor.Env, p *plan.Plan, r report) error {
 	if len(r.of(wire.NewUnique, wire.NewForeignKey)) > 0 && !s.View.Upgraded() {
 		return errNotUpgraded
 	}
+	if p.IsBlock() && len(s.AllShards()) > 1 {
+		if err := validateUndone(s, r); err != nil {
+			return err
+		}
+	}
 	for _, b := range r.of(wire.NewUnique, wire.DoubtedForeignKey) {
 		if b.shard > 0 { // all shards report the same
 			continue
-		}
-		if b.kind == wire.NewUnique && p.Has(effect.Drops) && len(s.AllShards()) > 1 {
-			if err := requireUndropped(s, b); err != nil {
-				return err
-			}
 		}
 		if err := terse.Choose(b.kind == wire.NewUnique, validateUnique, validateKey)(s, b.constraint); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// requireUndropped is for a unique index that a block has made. One that is reported twice has taken a dropped one's id.
-func requireUndropped(s *executor.Env, b batch) error {
-	name, err := s.AskFact(s.Scope(), fmt.Sprintf("SELECT index FROM zoneproof.unique_facts(%d)", b.constraint))
-	if err == nil && (name == "" || len(b.list) > 1) {
-		return pgmsg.Unsupported("a DO block that makes a unique index without the shard key, and may drop it again, is not supported",
-			"The shards' keys are compared once the block has ended. Drop it in a statement of its own.")
-	}
-	return err
 }
 
 func validateKey(s *executor.Env, id uint32) error {
