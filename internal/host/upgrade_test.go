@@ -39,6 +39,8 @@ func TestUpgradeAndRollbackCauseNoError(t *testing.T) {
 
 	conn, err := pgconn.Connect(t.Context(), f.URLs[a])
 	require.NoError(t, err)
+	doomed, err := pgconn.Connect(t.Context(), f.URLs[a])
+	require.NoError(t, err)
 
 	var progress string
 	upgraded := make(chan error, 1)
@@ -71,17 +73,18 @@ func TestUpgradeAndRollbackCauseNoError(t *testing.T) {
 	f.awaitWhole()
 	assert.NotEmpty(t, f.status(a).Process("router:0").Lingering)
 
-	t.Log("a list of sessions says that it lacks those of a replaced router")
-	config, err := pgconn.ParseConfig(f.URLs[a])
+	t.Log("the sessions of a replaced router are listed, and can be ended")
+	lister, err := pgconn.Connect(t.Context(), f.URLs[a])
 	require.NoError(t, err)
-	var warnings string
-	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { warnings += n.Message }
-	lister, err := pgconn.ConnectConfig(t.Context(), config)
-	require.NoError(t, err)
-	f.await("the warning", func() error {
-		require.NoError(t, lister.Exec(t.Context(), "SELECT FROM pg_stat_activity").Close())
-		return unless(strings.Contains(warnings, "the other process of router:0"), "%s", warnings)
-	})
+	awaitListed := func(session *pgconn.PgConn, action string, want int) {
+		f.await("the list of sessions", func() error {
+			result := lister.ExecParams(t.Context(), fmt.Sprintf("SELECT %s FROM pg_stat_activity WHERE pid = %d", action, session.PID()), nil, nil, nil, nil).Read()
+			return unless(result.Err == nil && len(result.Rows) == want, "%d rows: %v", len(result.Rows), result.Err)
+		})
+	}
+	awaitListed(conn, "pid", 1)
+	awaitListed(doomed, "pg_terminate_backend(pid)", 0)
+	require.Error(t, doomed.Exec(t.Context(), "SELECT 1").Close())
 	require.NoError(t, lister.Close(t.Context()))
 
 	t.Log("a cancel request reaches a session on a router that was replaced twice")

@@ -82,8 +82,12 @@ func Run(ctx context.Context, p *config.Process) error {
 		PassCancel: func(ctx context.Context, router int, request []byte) { passCancel(ctx, p, router, request) },
 	}
 	if p.Shared {
-		clients.SharedDir = p.Data
-		sessions.HasSibling = func() bool { return frontend.HasSibling(p.Data) }
+		if siblings, err := frontend.JoinSiblings(p.Data); err != nil {
+			p.Log.Warn("cancel requests and lists of sessions will not pass between this router and one that replaces it", "err", err)
+		} else {
+			defer siblings.Close()
+			clients.Siblings, sessions.DialSiblings = siblings, siblings.Dial
+		}
 	}
 	awaitContact(ctx, nodes)
 	server := session.NewServer(nodes, sessions)

@@ -4,9 +4,12 @@
 
 **Cause.** A question reaches only the newest process at a router's address.
 
-**Fix.** That process looks for a live sibling's socket in their folder, and the asker warns as it does for a silent router. The sessions are still not listed: an old release has no way to be asked.
+**Fix.** That process passes the question to its siblings, through sockets in their folder. So it does with `pg_cancel_backend` and `pg_terminate_backend`.
+A sibling of an earlier release has no way to be asked, so the asker then warns as it does for a silent router.
+
+**Cost.** One more socket in a router's folder.
 
 **A silent router's clients can't be listed.** A router that is dead has none, and one that is paused or slow keeps them. Both look the same to all other processes, so any list is wrong in one case.
-An error would be true, but would take the view away whenever a zone is down. The warning names the router. To ask a replaced process through its sibling's socket is possible for later releases, and was not built.
+An error would be true, but would take the view away whenever a zone is down. The warning names the router.
 
-**Tests.** `TestUpgradeAndRollbackCauseNoError` in `internal/host`. `TestStatisticsAreTheClusters/a_silent_router's_client` is expected to fail.
+**Tests.** `TestUpgradeAndRollbackCauseNoError` in `internal/host`, `TestAListWarnsOfAProcessThatGivesNoAnswer` and `TestASiblingIsAskedOrElseCountsAsDeafWhileItLives`. `TestStatisticsAreTheClusters/a_silent_router's_client` is expected to fail.

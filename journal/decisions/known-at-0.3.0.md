@@ -37,6 +37,6 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 32 | Dumps and the stream carry a shard's OIDs | [No fix is possible](../bugs/unseen-oids-and-binary-cursors.md) |
 | 33 | `SET CONSTRAINTS` reached one shard | [Fixed](../bugs/set-constraints-in-code.md) |
 | 34 | A refresh of collations missed rows | [Fixed](../bugs/refresh-leaves-orphans.md) |
-| 35 | Statistics leave out a silent router's clients | [No fix is possible](../bugs/replaced-routers-sessions.md) for a silent one. None was tried for a replaced one |
+| 35 | Statistics leave out a silent router's clients | [No fix is possible](../bugs/replaced-routers-sessions.md) for a silent one. Fixed for a replaced one, if that runs 0.3.1 |
 | 36 | A lookup saw a commit without its cause | [Fixed](../bugs/lookup-overtaken-by-a-commit.md) |
 | 37 | `load --check` moved a sequence | [Fixed](../bugs/check-of-a-load-commits.md) |

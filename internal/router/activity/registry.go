@@ -2,6 +2,8 @@ package activity
 
 import (
 	"context"
+	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,19 +28,23 @@ const (
 type survey struct {
 	Viewer
 	Gaps bool
+	// Passed says that another process of the same router has passed it on.
+	Passed bool
 }
 
 type signal struct {
 	Viewer          Viewer
 	PID             uint32
 	Terminate, Wait bool
+	Passed          bool // as in a survey
 }
 
 // Registry has the sessions of one router. The zero Registry is empty.
 type Registry struct {
-	// HasSibling, if set, reports whether another process serves some of the router's clients, as in an upgrade.
-	HasSibling func() bool
-	sessions   sync.Map
+	// DialSiblings, if set, reaches the other processes that serve some of the router's clients, as in an upgrade.
+	// Deaf says that there is one which can't be asked.
+	DialSiblings func() (conns []net.Conn, deaf bool)
+	sessions     sync.Map
 }
 
 // Add lists a session until remove is called.
@@ -56,9 +62,9 @@ func (r *Registry) find(pid uint32) *Session {
 
 // Answer lets other routers ask. The catalog gives each role's present name.
 func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
-	listing.Handle(desk, func(_ context.Context, asked survey) (rows []Row) {
-		if asked.Gaps && r.HasSibling != nil && r.HasSibling() {
-			rows = append(rows, Row{})
+	listing.Handle(desk, func(ctx context.Context, asked survey) (rows []Row) {
+		if !asked.Passed && r.DialSiblings != nil {
+			rows = r.surveySiblings(ctx, asked)
 		}
 		for _, found := range r.sessions.Range {
 			if s, ok := found.(*Session); ok {
@@ -70,6 +76,8 @@ func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
 	signalling.Handle(desk, func(ctx context.Context, asked signal) bool {
 		s := r.find(asked.PID)
 		switch {
+		case s == nil && !asked.Passed && r.DialSiblings != nil:
+			return r.signalSiblings(ctx, asked)
 		case s == nil || !asked.Viewer.Commands(current().NameOf(s.Login)):
 			return false
 		case !asked.Terminate:
@@ -83,6 +91,33 @@ func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
 		}
 		return true
 	})
+}
+
+// siblingPatience leaves time to answer for this process, if another is silent.
+const siblingPatience = question.Patience * 2 / 3
+
+func (r *Registry) surveySiblings(ctx context.Context, asked survey) (rows []Row) {
+	ctx, cancel := context.WithTimeout(ctx, siblingPatience)
+	defer cancel()
+	conns, gap := r.DialSiblings()
+	asked.Passed = true
+	for _, answer := range listing.AskEach(ctx, conns, asked) {
+		if gap = gap || answer == nil; answer != nil {
+			rows = append(rows, *answer...)
+		}
+	}
+	if gap && asked.Gaps {
+		return append([]Row{{}}, rows...)
+	}
+	return rows
+}
+
+func (r *Registry) signalSiblings(ctx context.Context, asked signal) bool {
+	ctx, cancel := context.WithTimeout(ctx, siblingPatience)
+	defer cancel()
+	conns, _ := r.DialSiblings()
+	asked.Passed = true
+	return slices.ContainsFunc(signalling.AskEach(ctx, conns, asked), func(done *bool) bool { return done != nil && *done })
 }
 
 // List returns the sessions of every router that answers in time, and the names of the others.

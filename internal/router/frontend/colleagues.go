@@ -79,8 +79,8 @@ func (s *server) cancel(ctx context.Context, request []byte) {
 // cancelHere says whether the session is this process's own.
 func (s *server) cancelHere(request []byte) bool {
 	known := s.cancels.cancel(request)
-	if !known && s.siblings != nil {
-		s.siblings.forward(request)
+	if !known && s.Siblings != nil {
+		s.Siblings.forward(request)
 	}
 	return known
 }

@@ -51,8 +51,8 @@ type Config struct {
 	FrontDoors []netip.Prefix
 	// MaxClients is DefaultMaxClients if zero.
 	MaxClients int
-	// SharedDir is set if other routers may listen at this address: it is their common folder.
-	SharedDir string
+	// Siblings is set, with Colleagues, if other routers may listen at this address.
+	Siblings *Siblings
 	// Counts, Colleagues and Doors may be nil.
 	Doors      *DoorConfig
 	Counts     *Counts
@@ -76,11 +76,9 @@ type server struct {
 	tls     *tls.Config
 	auth    *authenticator
 	cancels cancelKeys
-	// siblings is nil unless the address is shared.
-	siblings *siblings
-	doors    *doorway.Doors
-	large    *room
-	lobby    lobby
+	doors   *doorway.Doors
+	large   *room
+	lobby   lobby
 
 	connections atomic.Int64
 	// Each session holds closing for reading, and Serve takes it to wait for them.
@@ -114,8 +112,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 		}
 		stop()
 	})
-	if s.SharedDir != "" {
-		defer s.shareCancels()()
+	if s.Siblings != nil {
+		defer s.serveSiblings(accepting)()
 	}
 	s.openDoors(ctx, accepting)
 	link.Accept(accepting, listener, s.Log, func(conn net.Conn) { s.serve(ctx, conn) })

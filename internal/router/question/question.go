@@ -45,15 +45,34 @@ func (t Topic[Q, A]) Ask(ctx context.Context, routers Routers, router int, quest
 	if err != nil {
 		return nil, err
 	}
-	defer link.CloseWith(ctx, conn)()
-	var answer A
-	if err = json.NewEncoder(conn).Encode(envelope[Q]{string(t), question}); err == nil {
-		err = json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer)
-	}
+	answer, err := t.askOn(ctx, conn, question)
 	if err != nil {
 		return nil, fmt.Errorf("ask %s: %w", topology.RouterName(router), err)
 	}
+	return answer, nil
+}
+
+func (t Topic[Q, A]) askOn(ctx context.Context, conn net.Conn, question Q) (*A, error) {
+	defer link.CloseWith(ctx, conn)()
+	if err := json.NewEncoder(conn).Encode(envelope[Q]{string(t), question}); err != nil {
+		return nil, err
+	}
+	var answer A
+	if err := json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&answer); err != nil {
+		return nil, err
+	}
 	return &answer, nil
+}
+
+// AskEach is AskAll for connections that are open already, and closes them.
+func (t Topic[Q, A]) AskEach(ctx context.Context, conns []net.Conn, question Q) []*A {
+	answers := make([]*A, len(conns))
+	var asking sync.WaitGroup
+	for i, conn := range conns {
+		asking.Go(func() { answers[i], _ = t.askOn(ctx, conn, question) })
+	}
+	asking.Wait()
+	return answers
 }
 
 // AskAll returns each router's answer, or nil for one that gave none before ctx ended.
