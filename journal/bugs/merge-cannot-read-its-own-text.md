@@ -1,4 +1,4 @@
-# A query across shards can't read some values back (open)
+# A query across shards can't read some values back (partly open)
 
 **Found by** an independent tester of recent fixes, who also saw it on the code before them.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Values pass between steps as text, and these types' input refuses that text.
 
-**No fix was tried,** for want of time.
+**Fix.** A query reads a column of type `xml` back with `XMLPARSE(CONTENT ...)`, which no setting changes.
 
-**Tests.** Two subtests of `TestWrittenStatements/values_that_print_alike` are expected to fail.
+**Still open.** Fragments inside an array, a row or a domain, and those that a write takes from other shards, are still read by a cast. A function of the shards' that sets `xmloption` would cure that, but an earlier release's shards lack it.
+No text at all stands for an empty `seg`, and its type has no binary form.
+
+**Cost.** None that was measured.
+
+**Tests.** `TestWrittenStatements/values_that_print_alike`. The last steps of its two subtests are expected to fail.

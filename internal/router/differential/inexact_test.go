@@ -68,9 +68,13 @@ func testValuesThatPrintAlike(t *testing.T, s servers) {
 	w.cluster.must("ROLLBACK")
 
 	t.Run("fragments of XML", func(t *testing.T) {
-		w.cluster.must("UPDATE forms SET x = 'words'; SET xmloption = document")
-		defer w.cluster.must("RESET xmloption")
-		expectRefusedText(t, w.cluster, "SELECT a.x FROM forms a JOIN forms b ON a.k = b.k + 1", "2200M")
+		w.must("UPDATE forms SET x = ' words <b/> '; SET xmloption = document")
+		defer w.must("RESET xmloption")
+		w.same("SELECT a.x FROM forms a JOIN forms b ON a.k = b.k + 1")
+		w.same("SELECT xmlagg(x) FROM (SELECT x FROM forms ORDER BY k LIMIT 3) f")
+		w.same("SELECT (SELECT a.x::text || b.x::text FROM forms a WHERE a.k = b.n) FROM (SELECT k + 1 AS n, x FROM forms LIMIT 9) b")
+		w.same("SELECT a.x FROM (SELECT k, x FROM forms ORDER BY k LIMIT 4) a, norms n, forms b WHERE n.id = a.k AND b.k = n.id + 1")
+		expectRefusedText(t, w.cluster, "SELECT xs::text FROM (SELECT ARRAY[x] AS xs FROM forms ORDER BY k LIMIT 3) f", "2200M")
 	})
 	t.Run("an empty seg", func(t *testing.T) {
 		expectRefusedText(t, w.cluster, "SELECT count(DISTINCT seg_inter(s, '50 .. 51')) FROM lengths", "22023")

@@ -116,7 +116,9 @@ func rowsOf(columns []column, params int) string {
 // unnest returns the column's values, given SQL for their array.
 func (col column) unnest(array string) string {
 	value := fmt.Sprintf("pg_catalog.unnest(%s::%s[])", array, col.typeName)
-	if col.asText {
+	if col.oid == pgtype.XMLOID { // a cast would follow xmloption. This too keeps the text as it is
+		value = fmt.Sprintf("pg_catalog.unnest(ARRAY(SELECT XMLPARSE(CONTENT zoneproof_text) FROM pg_catalog.unnest(%s::pg_catalog.text[]) AS zoneproof_text))", array)
+	} else if col.asText {
 		value = fmt.Sprintf("pg_catalog.unnest(%s::pg_catalog.text[])::%s", array, col.typeName)
 	}
 	if col.collation != "" {
