@@ -14,6 +14,7 @@ Every row that the transaction has stored is such a row, so no new orphan gets i
 
 **What stays open.** The commit still fails if the old row is also updated during the transaction. No query can tell that version from a row that was inserted and then updated, which must fail.
 Counting the rows that leave a key doesn't help: deleting the old orphan and storing a new one also adds up to nothing.
+A cure needs the triggers to report each new version's `ctid`, so a migration of every such table's triggers. That was not built.
 
 **Cost.** One more query on each written shard, only if a parent is missing.
 

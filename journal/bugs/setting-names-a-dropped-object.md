@@ -7,6 +7,6 @@
 **Cause.** From reading: PostgreSQL checks a value only as it is set, and a node sets a session's values again on each backend that it lends.
 
 **Not fixed.** PostgreSQL's source takes such a name unchecked only outside any transaction, where no client's statement runs, so a backend can't be given it. To leave the setting out would make searches use another configuration, where PostgreSQL gives an error.
-Left to try: give the backend a configuration of ours that fails when it is used.
+A configuration of ours that fails when it is used was considered, and not built. `current_setting` and `get_current_ts_config` would then name ours, which puts a wrong answer in the place of an error.
 
 **Test.** `TestASessionOutlivesTheObjectThatItsSettingNames`, which is expected to fail.

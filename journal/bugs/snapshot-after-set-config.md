@@ -1,4 +1,4 @@
-# A block's snapshot was later than its first query (fixed on one shard, a documented difference on several)
+# A block's snapshot was later than its first query (fixed on one shard, open on several)
 
 **How it showed.**
 
@@ -15,23 +15,28 @@ The same happened after a session's advisory lock or unlock, a `PREPARE` or a `D
 
 **Fixed for a cluster of one shard.** There the router takes the snapshot before it answers an opener. That costs such a block one more round trip, and no other block any.
 
-## Why several shards have no cure
+## What a cure on several shards would take
 
 Take any shard S that the block may go on to use, and two runs. In the first, a client of another router commits on S just before the opener is sent. In the second, it commits just after the opener is answered.
 PostgreSQL shows the block that commit in the first run, and hides it in the second.
 
 Suppose that no message passes between the block's router and S's seats during the opener. Messages may be slow and clocks may differ, so no process can tell the runs apart, and both get the same answer.
-That answer is wrong in one run, or an error in both. S was any shard. So a cure must do one of three things:
+That answer is wrong in one run, or an error in both. S was any shard. So a cure must do one of four things:
 
 | It must | For example | Trouble |
 |---|---|---|
 | Reach every shard during each opener | Take a snapshot on each, and keep the one that is used. Or export one on each, shared by the blocks that wait together | Row security begins every block with `set_config`. Each would wait for the slowest shard, and through any shard's failover, though it uses another |
 | | Note each shard's position, and give 40001 only if a row that the block reads has changed since | The same wait. Nor does PostgreSQL say which rows a query would have read |
+| Have each commit reach every router | Tell them all of a position before acknowledging it | A lost zone's routers would stall every commit. Nor can stock PostgreSQL be asked for a past snapshot |
 | Fail blocks that PostgreSQL runs | Open the block on shard 0, or on a shard that the setting's value suggests | Most tenants would be refused, or those whose key is not the value. Release 0.2.0 did the first for several calls of `set_config` |
 | | Give 40001 if the shard has had a commit since the router last heard from it | A busy shard always has, and a retry begins with the same opener. The same holds for a busy key |
 | Trust clocks | Rebuild the snapshot of the opener's moment from the times of commits | A clock that is off would hide an acknowledged commit, unless every commit waited out the error. Nor can stock PostgreSQL be asked for a past snapshot |
 
-Each gives up something that is promised: that a transaction on one key needs only its shard, that row security works, or that no answer depends on clocks.
+The last three give up something that is promised. **A second reading found that the first need not.** The opener could wait briefly for all shards, and the block get 40001 only if it then used one that had not answered. So a cure is possible.
+
+It was not built, since it would be worse than the bug. Only an open transaction keeps a snapshot, so each such block would hold a backend on every shard until its next query, and with row security that is every block at this level.
+The whole cluster would then have no more of them open than one node has backends, and any shard with a queue would delay them all. Its own blocks would get 40001 on every try.
+Blocks could share an exported snapshot only if they came together, and each would need a second backend to import it.
 
 ## What is promised instead
 
