@@ -20,5 +20,7 @@ Results stay provisional, since they may show a commit that a failover then lose
 **Not taken.** With no clock, each statement would wait for another zone. A hot row would then stay locked for one more round trip for each later statement of its transaction.
 
 **Cost.** A promotion that took 31 ms now serves after 50. On a quiet shard, a writer's statement waits for one round trip to a replica. With both replicas lost, it fails as its `COMMIT` would have.
+A transaction of three statements on one hot row ran 555 and 537 times a second before, and 555 and 567 after, with 32 clients and 1 ms between zones.
+If even the nearer replica is over 40 ms away, most statements wait for it: at 60 ms, one client's rate fell from 14.8 to 3.7.
 
 **Tests.** `TestFencingCoversOpenSessions`, `TestAFencedPrimaryGivesAWriterNoRows` and those of `gate/lease_test.go`. None is quick enough to strike within the winner's 50 ms.

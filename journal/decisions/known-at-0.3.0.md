@@ -16,7 +16,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 11 | A slow clock misordered two vouches | [Fixed](sightings.md#vouches-and-clocks), if some router knows |
 | 12 | A resumed load skipped a refilled table | [Partly](../bugs/resumed-load-skips-truncated-rows.md) |
 | 13 | Another shard's position can pass | [No fix is possible](../bugs/another-shards-position.md) |
-| 14 | No snapshot at `set_config` | [Open](../bugs/snapshot-after-set-config.md); the entry argues that no fix is possible |
+| 14 | No snapshot at `set_config` | [Open, with no attempt](../bugs/snapshot-after-set-config.md). The only cure would hold a backend on every shard for each such block |
 | 15 | `'today'` in a made-up zone | [Refused on a second shard](../bugs/odd-spellings-of-now.md) |
 | 16 | Replicas showed half of a transaction | [Fixed](../bugs/replicas-show-half-a-transfer.md) |
 | 17 | Two commits show in two orders | [Open](../bugs/concurrent-commits-in-two-orders.md). A prototype was measured, and not finished |
