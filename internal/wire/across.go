@@ -150,6 +150,8 @@ type Resume struct {
 	Stream StreamID
 	// Skip makes the statement find no rows.
 	Skip bool
+	// Levels are to be reached first.
+	Levels []Level `cbor:",omitempty"`
 }
 
 func (cut *Cut) code(c *coder) {

@@ -268,6 +268,8 @@ const (
 	DrawsUnnamed
 	// Outdrawn says that the transaction may have drawn on another backend since this one's first draw, or before it has made any.
 	Outdrawn
+	// PausesTurns joins PausesTriggers if the statement stores zoneproof.turns instead, and pauses at each. Those replies have Levels, and so may each Resume.
+	PausesTurns
 )
 
 // End says what follows a request's steps.

@@ -35,8 +35,8 @@ every shard is migrated, so the routers of two zones are still the earlier relea
 **In a function.** The lead suspected that a `nextval` in a function's body still drew on each shard for itself, and a test confirmed it. The router can't put a value in the place of that call.
 Such a default is now [computed whole on one backend](clock-defaults-out-of-order.md), as is a domain's, one with two calls, and a function in the `VALUES`.
 
-**In a trigger.** A `BEFORE` trigger that calls `nextval` or `uuidv7` may be giving the row its id, so a statement on several shards is refused. The draws of `AFTER` triggers, and those of a log table's own default, rise only on each shard.
-That is a documented difference: PostgreSQL's "Visibility of Data Changes" says that a command may visit its rows in any order.
+**In a trigger.** A `BEFORE` trigger that calls `nextval` or `uuidv7` may be giving the row its id, so a statement on several shards is refused. The draws of `AFTER` triggers, and those of a log table's own default, rose only on each shard.
+That has [its own entry](after-triggers-draw-out-of-order.md), with a fix that came after these.
 
 | Way out | What it showed |
 |---|---|

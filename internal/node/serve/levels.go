@@ -88,14 +88,31 @@ func (j *job) mayRecall() bool {
 // catchUpAside uses values up on one of the node's own backends, so that currval and lastval don't give them.
 // It can't while DDL has a sequence locked, or after this transaction's own, which no other backend sees.
 func (j *job) catchUpAside(owed []wire.Level) bool {
-	if j.changedDDL {
-		return false
+	_, ok := j.reachAside(owed)
+	return ok
+}
+
+func (j *job) reachAside(owed []wire.Level) (reached []schema.Part, ok bool) {
+	if j.changedDDL || len(owed) == 0 {
+		return nil, false
 	}
-	busy, err := withOwn(j.server.own, j.duty, func(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-		_, busy, err := j.key.CatchUpAll(ctx, conn, owed)
+	busy, err := withOwn(j.server.own, j.duty, func(ctx context.Context, conn *pgconn.PgConn) (busy bool, err error) {
+		reached, busy, err = j.key.CatchUpAll(ctx, conn, owed)
 		return busy, err
 	})
-	return err == nil && !busy
+	return reached, err == nil && !busy
+}
+
+// readLevelsAside is for a statement that has paused, whose own backend can't be asked.
+func (j *job) readLevelsAside() []wire.Level {
+	var asked []wire.Level
+	for i := range j.Steps {
+		for _, name := range j.Steps[i].Sequences {
+			asked = append(asked, wire.NoLevel(name))
+		}
+	}
+	reached, _ := j.reachAside(asked)
+	return schema.LevelsOf(reached)
 }
 
 // readLevels follows a step that has run a portal.

@@ -21,6 +21,9 @@ import (
 
 const reasonUnpaused = "the statement lost its turn on a shard"
 
+// pausesAgain marks the statements that may pause more than once among their triggers.
+const pausesAgain = wire.PausesCascades | wire.PausesTurns
+
 // pauseLocks holds the locks of all paused statements, on one of the node's own connections.
 type pauseLocks struct {
 	mu sync.Mutex
@@ -76,7 +79,7 @@ func (j *job) paused(steps func()) {
 	switch j.holdsTriggers = j.commits.Joined() && flags&wire.PausesTriggers != 0; {
 	case !j.holdsTriggers:
 		atSnapshot()
-	case flags&wire.PausesCascades == 0: // a statement that loses these pause locks fails by itself
+	case flags&pausesAgain == 0: // a statement that loses these pause locks fails by itself
 		j.behindPauseLock(j.triggerPause(0), atSnapshot)
 	default:
 		j.behindPauseLock(j.triggerPause(0), func() { j.behindPauseLock(j.triggerPause(1), atSnapshot) })
@@ -137,7 +140,7 @@ func (j *job) pause() {
 // pauseTriggers follows the notice by which a statement says that it has changed its rows, or has run a round of its triggers.
 func (j *job) pauseTriggers(again bool) {
 	pauseLock := j.triggerPause(j.rounds)
-	j.rounds, j.holdsTriggers = j.rounds+1, again && flagsOf(j.Steps)&wire.PausesCascades != 0
+	j.rounds, j.holdsTriggers = j.rounds+1, again && flagsOf(j.Steps)&pausesAgain != 0
 	if j.holdsTriggers && j.rounds > 1 {
 		j.setPauseLock(j.triggerPause(j.rounds), schema.Clear)
 		j.setPauseLock(j.triggerPause(j.rounds), schema.Shut)
@@ -162,7 +165,16 @@ func (j *job) awaitTurn(pauseLock int, idle, again bool) (goOn bool) {
 	standing.Paused, standing.Again = true, again
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
-	goOn = j.ask(p, idle) && j.outlastForTriggers()
+	takesTurns := flagsOf(j.Steps)&wire.PausesTurns != 0
+	if takesTurns {
+		p.Levels = j.readLevelsAside()
+	}
+	if goOn = j.ask(p, idle) && j.outlastForTriggers(); goOn && takesTurns {
+		j.mu.Lock()
+		owed := j.resume.Levels
+		j.mu.Unlock()
+		j.catchUpAside(owed)
+	}
 	j.openPauseLock(pauseLock, goOn)
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/knownbug"
 )
@@ -32,12 +33,38 @@ func unlike(want string, got [][]string) error {
 
 func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
-	c.must(`CREATE TABLE deeds (k int, n int); CREATE TABLE annals (k int, n int, id serial);
+	keys := keysApart(c)
+	c.must(`CREATE TABLE deeds (k int, n int, id serial, UNIQUE (k, n)); CREATE TABLE annals (k int, n int, seen int, id serial);
 		SELECT zoneproof.shard_table('deeds', 'k'); SELECT zoneproof.shard_table('annals', 'k');
-		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO annals VALUES (new.k, new.n); RETURN NULL; END';
+		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO annals SELECT new.k, new.n, count(*) FROM deeds WHERE k = new.k;
+			IF new.n = 13 THEN RAISE check_violation; END IF; RETURN NULL; END $$;
 		CREATE TRIGGER record AFTER INSERT ON deeds FOR EACH ROW EXECUTE FUNCTION record()`)
-	c.must(keysApart(c).Replace("INSERT INTO deeds VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4)"))
-	knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
+	const list = "VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4), (KB, 5), (KA, 6), (KA, 7)"
+	logged := func(r request) []string {
+		c.must("DELETE FROM deeds; DELETE FROM annals")
+		r.sql = keys.Replace(r.sql)
+		require.Nil(t, c.do(r).err, r.sql)
+		return c.must("SELECT string_agg(n || '/' || seen, ' ' ORDER BY id) FROM annals")[0]
+	}
+	for _, source := range []string{list, list + " RETURNING n", "SELECT * FROM (" + list + ") AS v", "SELECT * FROM (" + list + ") AS v RETURNING id"} {
+		for _, r := range []request{{}, {extended: true, inBlock: true}} {
+			r.sql = "INSERT INTO deeds " + source
+			assert.Equal(t, []string{"1/4 2/4 3/4 4/3 5/4 6/3 7/3"}, logged(r), source)
+		}
+	}
+	assert.Equal(t, []string{"1/2 2/1 3/2"}, logged(request{sql: "INSERT INTO deeds VALUES (KB, 1), (KA, 2), (KB, 1), (KA, 2), (KB, 3) ON CONFLICT DO NOTHING"}))
+	assert.Equal(t, [][]string{{"8"}, {"9"}, {"10"}}, c.must(keys.Replace("INSERT INTO deeds VALUES (KB, 8), (KA, 9), (KB, 10) RETURNING n")))
+
+	c.must("BEGIN; SAVEPOINT s")
+	assert.Equal(t, "23514", c.do(request{sql: keys.Replace("INSERT INTO deeds VALUES (KB, 11), (KA, 12), (KB, 13), (KA, 14)")}).Code)
+	c.must(keys.Replace("ROLLBACK TO s; INSERT INTO deeds VALUES (KB, 11), (KA, 12); COMMIT"))
+	assert.Equal(t, [][]string{{"1 2 3 8 9 10 11 12"}}, c.must("SELECT string_agg(n::text, ' ' ORDER BY id) FROM annals"))
+
+	c.must("DELETE FROM deeds; DELETE FROM annals")
+	c.must(keys.Replace("INSERT INTO deeds SELECT CASE n % 3 WHEN 0 THEN KB ELSE KA END, n FROM generate_series(100, 500) n"))
+	falls := c.must("SELECT count(*) > 0 FROM (SELECT n < lag(n) OVER (ORDER BY id) AS falls FROM annals) AS logged WHERE falls")
+	knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[f]", falls), "gives [t]")
 }
 
 func testFirstSnapshotOfABlock(t *testing.T, s servers) {

@@ -34,6 +34,8 @@ type division struct {
 	// width is the number of those outputs.
 	width   int
 	serials *Serials
+	// drawsAfter is set if an AFTER trigger may draw from a sequence.
+	drawsAfter bool
 }
 
 // Divided reports whether a route with several shards calls for [Plan.Divide].
@@ -65,6 +67,7 @@ func planInsert(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 			place.division = nil
 			return plan, nil
 		}
+		place.division.drawsAfter = a.code.triggersEachRow(table, true, effect.Draws)
 		plan.Effects.Add(effect.KeyParams) // a share's parameters keep the types that they have in the whole
 	}
 	return plan, nil

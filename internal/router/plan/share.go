@@ -31,6 +31,8 @@ type Share struct {
 	// place in the whole, as text. Otherwise Rows has those places.
 	Numbered bool
 	Rows     []int
+	// Turns has the places of the rows with which its turns begin, if the shards take turns.
+	Turns []int
 
 	whole  string
 	copies []copied
@@ -69,7 +71,7 @@ func (s *Share) Position(position int32) int32 {
 
 // Divide makes a share for each shard of a route, whose map and Rows it is given. The text is the
 // statement's, after [PinClock] if need be.
-func (p *Plan) Divide(sql string, m *owners.Map, shards, rows []int, drawn Drawn) map[int]*Share {
+func (p *Plan) Divide(sql string, m *owners.Map, shards, rows []int, drawn Drawn, turns []Turn) map[int]*Share {
 	d, layout := p.placement.division, layoutOfInsert(sql)
 	writers, serials := make(map[int]*shareWriter, len(shards)), newSerialWriter(d, layout, drawn)
 	for _, shard := range shards {
@@ -77,6 +79,9 @@ func (p *Plan) Divide(sql string, m *owners.Map, shards, rows []int, drawn Drawn
 		w.Numbered, w.serials = d.numbered, serials
 		w.addHead(d)
 		writers[shard] = w
+	}
+	for _, turn := range turns {
+		writers[turn.Shard].Turns = append(writers[turn.Shard].Turns, turn.First)
 	}
 	if d.listed {
 		for i, row := range layout.Items(layout.source+1, layout.clauses) {
@@ -183,16 +188,20 @@ func (w *shareWriter) copyBytes(from, to int) {
 
 func (w *shareWriter) addRow(d *division, row [2]int, number int) {
 	w.add(terse.Choose(len(w.Rows) == 0, " VALUES", ","))
-	if w.Rows = append(w.Rows, number); !d.numbered && w.serials.values == nil && w.serials.cells == nil {
+	first := w.beginsTurn(number) // what must be computed before the key
+	if d.numbered {
+		first = fmt.Sprintf("pg_catalog.set_config(%s, '%d', true) IS NOT NULL", rowSetting, number) + terse.Choose(first == "", "", " AND "+first)
+	}
+	if w.Rows = append(w.Rows, number); first == "" && w.serials.values == nil && w.serials.cells == nil {
 		w.copy(row[0], row[1])
 		return
 	}
 	for i, cell := range w.Items(row[0]+1, row[1]-1) {
-		if w.add(terse.Choose(i == 0, " (", ",")); i != d.key || !d.numbered {
+		if w.add(terse.Choose(i == 0, " (", ",")); i != d.key || first == "" {
 			w.addCell(cell, number, i)
 			continue
 		}
-		w.add(fmt.Sprintf(" CASE WHEN pg_catalog.set_config(%s, '%d', true) IS NOT NULL THEN CAST(", rowSetting, number))
+		w.add(" CASE WHEN " + first + " THEN CAST(")
 		w.copy(cell[0], cell[1])
 		w.add(" AS " + keyCasts[d.keyType] + ") END")
 	}
@@ -216,10 +225,10 @@ func (w *shareWriter) addQuery(d *division, owned []owners.Range, first bool) {
 	w.add(") AS zoneproof_source OFFSET 0) AS zoneproof_rows (" + strings.Join(columns, ", ") + ") WHERE ")
 	own := fmt.Sprintf("COALESCE(pg_catalog.mod(pg_catalog.width_bucket(zoneproof.hash(CAST(%s AS %s)), %s), 2) OPERATOR(pg_catalog.=) 1, %t)",
 		columns[d.key], keyCasts[d.keyType], boundsOf(owned), first)
-	if d.numbered || w.lists != nil { // the subquery runs once, before the first row is counted
+	if d.numbered || w.lists != nil || w.Turns != nil { // the subquery runs once, before the first row is counted
 		own = fmt.Sprintf(`CASE WHEN (SELECT pg_catalog.set_config(%[1]s, '0', true)) IS NULL THEN false
 			WHEN pg_catalog.set_config(%[1]s, CAST(CAST(pg_catalog.current_setting(%[1]s) AS pg_catalog.int8) OPERATOR(pg_catalog.+) 1 AS pg_catalog.text), true) IS NOT NULL
-			THEN %[2]s END`, rowSetting, own)
+			THEN %[2]s END`, rowSetting, w.inTurns(own))
 	}
 	w.add(own)
 }

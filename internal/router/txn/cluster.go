@@ -44,7 +44,7 @@ type Stream interface {
 	Resolve(ctx context.Context, t *fleet.Ticket) wire.Answer
 	Claim(claim wire.Claim, owed uint8) (learned time.Time)
 	Since() wal.LSN
-	Resume(skip bool)
+	Resume(skip bool, levels ...wire.Level)
 	Upload(data []byte, end wire.UploadEnd)
 	ReceiveMore(ctx context.Context) (data []byte, ok bool)
 	OnReplica() bool

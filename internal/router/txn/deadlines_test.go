@@ -48,8 +48,8 @@ func (c *scripted) AddEntries(_ context.Context, _ int, _ []wire.Entry, t fleet.
 
 func (c *scripted) CatalogAfter(context.Context, int, uint64) *catalog.Catalog { return c.view.Held }
 
-func (s scriptedStream) Resume(bool) {}
-func (s scriptedStream) Cancel()     {}
+func (s scriptedStream) Resume(bool, ...wire.Level) {}
+func (s scriptedStream) Cancel()                    {}
 
 func (s scriptedStream) Receive(ctx context.Context) (wire.Reply, error) {
 	if c := s.cluster; len(c.script) > 0 {

@@ -244,6 +244,7 @@ func (x *exchange) attempt() (again bool, err error) {
 	case x.paused && x.untyped != nil:
 		return x.lose(false, x.untyped)
 	case x.paused:
+		x.co.Tx.levels.Note(&x.co.levels, reply.Levels)
 		return false, errPaused
 	case reply.Outcome == wire.Done:
 		x.part.hasSnapshot = x.part.hasSnapshot || x.takesSnapshot()

@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
 )
 
 // errPaused ends the first call of finish, for a request whose statement has paused.
@@ -32,6 +33,9 @@ func (co *Coordinator) RunPaused(f Fan, rows *footprint.Footprint, whole bool) e
 // fireTriggers has the statements that have paused before their triggers go on, one after another, and so after each round of
 // their cascades. None ends before all can, which keeps their output in order. After any error they fail.
 func (f *Fan) fireTriggers(err error) error {
+	if err == nil {
+		err = f.takeTurns()
+	}
 	for len(f.changed) > 0 {
 		round := f.changed
 		cascades := slices.ContainsFunc(round, func(x *exchange) bool { return x.standing.Again })
@@ -54,6 +58,24 @@ func (f *Fan) fireTriggers(err error) error {
 	return err
 }
 
+// takeTurns gives each shard the levels that the turns before have reached, so that what its triggers draw lies beyond those.
+func (f *Fan) takeTurns() error {
+	for _, shard := range f.Turns {
+		i := slices.IndexFunc(f.changed, func(x *exchange) bool { return x.part.shard == shard })
+		if i < 0 {
+			return errRanUnpaused
+		}
+		x := f.changed[i]
+		f.changed = slices.Delete(f.changed, i, i+1)
+		x.resume(false, x.co.Tx.levels.Owed(&x.co.levels, shard, x.request.Steps)...)
+		f.before(shard)
+		if err := f.finish(x); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // resume lets a shard's statement go on. One that PostgreSQL saw could match no row has ended already.
 func (f *Fan) resume(x *exchange, to pgmsg.Sink) error {
 	if x.standing == nil {
@@ -74,9 +96,9 @@ func (f *Fan) resume(x *exchange, to pgmsg.Sink) error {
 var errRanUnpaused = errors.New("a shard did not wait for the others")
 
 // resume must be followed by finish.
-func (x *exchange) resume(skip bool) {
+func (x *exchange) resume(skip bool, levels ...wire.Level) {
 	x.paused, x.opens = false, false
-	x.part.stream.Resume(skip)
+	x.part.stream.Resume(skip, levels...)
 }
 
 // rowsChanged drops a statement's output, and notes whether its tag counts any rows.

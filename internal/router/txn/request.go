@@ -56,6 +56,8 @@ type Fan struct {
 	Held *footprint.Footprint
 	// Snapshot has those of its tables that they read with their snapshot.
 	Snapshot footprint.Tables
+	// Turns has the order in which the shards go on, if their requests have [wire.PausesTurns].
+	Turns []int
 
 	// changed are the requests that have paused before their triggers.
 	changed []*exchange

@@ -51,13 +51,18 @@ type returnedRow struct {
 func Run(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step, params *plan.Params, formats []int16) error {
 	in := &insertion{s: s, plan: p, place: at, steps: steps, params: params, formats: formats, spread: scatter.New(s, p, at, steps)}
 	defer in.held.Free()
+	turns, err := in.findTurns()
+	if err != nil {
+		return err
+	}
 	drawn, err := in.drawSerials()
 	if err != nil {
 		return err
 	}
 	in.spread.Divert(in)
+	in.spread.TakeTurns(turns)
 	in.spread.StepsOn(in.shareSteps)
-	in.shares = p.Divide(steps[0].SQL, at.Basis.Map, at.Shards, at.Rows, drawn)
+	in.shares = p.Divide(steps[0].SQL, at.Basis.Map, at.Shards, at.Rows, drawn, turns)
 	if err := in.spread.Run(); err != nil {
 		return in.locate(err)
 	}

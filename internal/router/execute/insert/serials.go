@@ -20,11 +20,8 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	if serials == nil || len(in.place.Shards) < 2 && !serials.Computed.AtHome {
 		return drawn, nil
 	}
-	// A transaction that has done nothing stays so, and can still start over.
-	d := draw.Drawer{Env: in.s, Catalog: in.place.Catalog, Table: serials.Table, Shards: in.place.Shards, Sequences: in.plan.Sequences, Outside: in.s.Tx.Untouched(), Scope: wire.ManyShards}
-	if !d.Outside {
-		in.s.Tx.Use(in.place)
-	}
+	d := in.drawer()
+	d.Table = serials.Table
 	rows, width, err := in.measure(d)
 	spread := len(in.place.Shards) > 1 && rows > 1
 	if err != nil || rows == 0 || !spread && !serials.Computed.AtHome {
@@ -44,6 +41,15 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 		return drawn, err
 	}
 	return drawn, drawColumns(d, serials, rows, drawn)
+}
+
+// drawer leaves a transaction that has done nothing as it is, so that it can still start over.
+func (in *insertion) drawer() draw.Drawer {
+	d := draw.Drawer{Env: in.s, Catalog: in.place.Catalog, Shards: in.place.Shards, Sequences: in.plan.Sequences, Outside: in.s.Tx.Untouched(), Scope: wire.ManyShards}
+	if !d.Outside {
+		in.s.Tx.Use(in.place)
+	}
+	return d
 }
 
 // drawColumns adds the values that come from the parts of all the statement's shards.
@@ -76,24 +82,30 @@ const countPortal = "zoneproof count"
 
 // measure has PostgreSQL accept the statement, and counts the source's rows. If that is a query, it also counts its columns.
 func (in *insertion) measure(d draw.Drawer) (rows, width int, err error) {
-	whole, first := in.steps[0], in.place.Shards[:1]
-	_, err = d.Ask(first, wire.Step{Op: wire.Describe, SQL: whole.SQL, ParamTypes: whole.ParamTypes})
-	if err != nil {
+	switch counted, err := in.askSource(d, in.plan.Counter(in.steps[0].SQL)); {
+	case err != nil:
 		return 0, 0, err
-	}
-	counter := in.plan.Counter(whole.SQL)
-	if counter == nil {
+	case counted == nil:
 		return in.plan.ListedRows(), 0, nil
+	default:
+		rows, err = strconv.Atoi(string(counted[0][0]))
+		return rows, len(counted[0]) - 1, err
 	}
-	types, values := in.textBinding(counter)
-	bind := wire.Step{Op: wire.Bind, SQL: counter.SQL, ParamTypes: types, Values: values, Portal: countPortal}
+}
+
+// askSource has PostgreSQL accept the statement, and returns the rows of a query that is made of its source, unless that is nil.
+func (in *insertion) askSource(d draw.Drawer, query *plan.Share) ([][][]byte, error) {
+	whole, first := in.steps[0], in.place.Shards[:1]
+	if _, err := d.Ask(first, wire.Step{Op: wire.Describe, SQL: whole.SQL, ParamTypes: whole.ParamTypes}); err != nil || query == nil {
+		return nil, err
+	}
+	types, values := in.textBinding(query)
+	bind := wire.Step{Op: wire.Bind, SQL: query.SQL, ParamTypes: types, Values: values, Portal: countPortal}
 	answers, err := d.Ask(first, bind, wire.Step{Op: wire.Execute, Portal: countPortal}, executor.CloseStep(countPortal))
 	if err != nil {
-		return 0, 0, merge.Unplaced(err)
+		return nil, merge.Unplaced(err)
 	}
-	row := answers[0].Rows()[0]
-	rows, err = strconv.Atoi(string(row[0]))
-	return rows, len(row) - 1, err
+	return answers[0].Rows(), nil
 }
 
 // textBinding returns what to bind to a query that is made of the statement's parts, for rows as text.

@@ -17,7 +17,7 @@ const maxTrialBytes = 1 << 20
 
 // runOnSnapshot runs the steps so that they see all of each commit or none.
 func (sp *Spread) runOnSnapshot() error {
-	sp.pausesTriggers = sp.plan.UsesTablesAfterRows() && len(sp.place.Shards) > 1
+	sp.pausesTriggers = sp.plan.UsesTablesAfterRows() && len(sp.place.Shards) > 1 || sp.turns != nil
 	err := sp.runByKind()
 	return withoutPause(withoutPause(err, sp.beforeTriggers), sp.atSnapshot)
 }

@@ -34,6 +34,8 @@ type Spread struct {
 	basis owners.Basis
 	// pausesTriggers says that all shards change their rows before any fires its AFTER triggers.
 	pausesTriggers bool
+	// turns, if set, has the shards in the order in which they do that for each run of their rows.
+	turns []int
 	// These are the pauses that the latest request's text has gained, if any.
 	atSnapshot, beforeTriggers *rewrite.Pausing
 
@@ -168,7 +170,7 @@ func (sp *Spread) width() int {
 
 func (sp *Spread) fan() txn.Fan {
 	return txn.Fan{
-		Shards: sp.place.Shards, Width: sp.width, Request: sp.request,
+		Shards: sp.place.Shards, Width: sp.width, Request: sp.request, Turns: sp.turns,
 		Before: func(shard int) {
 			if sp.shard = shard; sp.pausesTriggers { // each shard has several turns
 				sp.first = shard == sp.place.Shards[0]
@@ -191,7 +193,7 @@ func (sp *Spread) request(shard int) txn.Request {
 		r.Steps = sp.stepsOn(shard)
 	}
 	if sp.pausesTriggers {
-		r.Steps = sp.withTriggerPause(r.Steps)
+		r.Steps = sp.withTriggerPause(shard, r.Steps)
 	}
 	if sp.plan.Kind == plan.Maintenance && !sp.s.Tx.InBlock() {
 		r.Steps = slices.Clone(r.Steps)

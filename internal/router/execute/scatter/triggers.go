@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/rewrite"
 	"zoneproof/internal/wire"
@@ -14,16 +15,26 @@ import (
 // PostgreSQL fires AFTER triggers once a statement has changed all its rows, so they see each commit
 // that it has waited for. Where they use tables, every shard therefore pauses before it fires its own.
 
+// TakeTurns has the shards of a divided INSERT fire their triggers in the order of its rows. Their shares must begin those turns.
+func (sp *Spread) TakeTurns(turns []plan.Turn) {
+	for _, turn := range turns {
+		sp.turns = append(sp.turns, turn.Shard)
+	}
+}
+
 // withTriggerPause rewrites a shard's steps.
-func (sp *Spread) withTriggerPause(steps []wire.Step) []wire.Step {
-	if sp.beforeTriggers = rewrite.PauseTriggers(steps[0].SQL, sp.plan.Has(effect.CascadesToTables)); sp.beforeTriggers == nil {
+func (sp *Spread) withTriggerPause(shard int, steps []wire.Step) []wire.Step {
+	flags, cascades := wire.PausesTriggers, sp.plan.Has(effect.CascadesToTables)
+	if own := slices.DeleteFunc(slices.Clone(sp.turns), func(other int) bool { return other != shard }); len(own) > 0 {
+		sp.beforeTriggers, flags = rewrite.PauseTurns(steps[0].SQL, len(own)), flags|wire.PausesTurns
+	} else if sp.beforeTriggers = rewrite.PauseTriggers(steps[0].SQL, cascades); cascades {
+		flags |= wire.PausesCascades
+	}
+	if sp.beforeTriggers == nil {
 		return steps
 	}
 	steps = slices.Clone(steps)
-	steps[0].SQL, steps[0].Flags = sp.beforeTriggers.SQL, steps[0].Flags|wire.PausesTriggers
-	if sp.plan.Has(effect.CascadesToTables) {
-		steps[0].Flags |= wire.PausesCascades
-	}
+	steps[0].SQL, steps[0].Flags = sp.beforeTriggers.SQL, steps[0].Flags|flags
 	return steps
 }
 
