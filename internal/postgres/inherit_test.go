@@ -65,6 +65,48 @@ func TestRebuiltCopiesDecodeWhatThePrimaryCould(t *testing.T) {
 	second.eventually(func() bool { return second.value("SELECT count(*) FROM pg_replication_slots WHERE temporary") == "0" })
 }
 
+func TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound(t *testing.T) {
+	t.Parallel()
+	const confirmedSQL = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '" + postgres.Slot + "' AND invalidation_reason IS NULL"
+	for name, c := range map[string]struct{ lost, later []string }{
+		"sound":                    {},
+		"it has passed the fork":   {lost: []string{"SELECT pg_replication_slot_advance('" + postgres.Slot + "', pg_current_wal_flush_lsn())", "CHECKPOINT"}},
+		"the catalogs were pruned": {later: []string{"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots", "ALTER TABLE public.t DROP pad", "VACUUM pg_attribute"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, _ := newShard(t, 0, nil)
+			first.makeSlot()
+			first.insert(100)
+			second := newSeat(t, nil)
+			second.copyFrom(first)
+			second.catchUp(first)
+			second.settle()
+			first.insert(7)
+			for _, sql := range c.lost {
+				first.value(sql)
+			}
+			first.server.Kill()
+			second.promote(5)
+			second.insert(5)
+			want := second.decoded()
+			second.value("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
+			for _, sql := range c.later {
+				second.value(sql)
+			}
+
+			first.LeaderLacksSlot = func(context.Context) bool { return true }
+			require.NoError(t, first.Rewind(first.ctx, second.Dial))
+			first.start()
+			first.catchUp(second)
+			if name == "sound" {
+				require.Equal(t, want, first.decoded())
+			} else {
+				require.Equal(t, "0", first.value("SELECT count(*) FROM ("+confirmedSQL+") AS valid"))
+			}
+		})
+	}
+}
+
 // The primary moves its slot on and prunes the catalogs while the copy is taken.
 func TestInheritedSlotOutlastsThePrimarysOwn(t *testing.T) {
 	t.Parallel()

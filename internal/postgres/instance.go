@@ -8,6 +8,7 @@
 package postgres
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -74,6 +75,8 @@ type Instance struct {
 	Deferral *verify.Deferral
 	// Checkpoints, if set, tells of those in the log. That spares most promotions a wait for the disk.
 	Checkpoints func() wal.Checkpoints
+	// LeaderLacksSlot, if set, reports whether the primary is known to be unable to continue the change log. A rewind then keeps this seat's Slot.
+	LeaderLacksSlot func(context.Context) bool
 
 	verifier *verify.Verifier
 	ws       *workspace.Workspace

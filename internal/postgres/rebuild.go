@@ -97,6 +97,7 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
+	slot := i.readOwnSlot(own.History.Shared(theirs))
 	var fetched fetchedPages
 	err = i.withSlots(ctx, source, rewindingDir, func() error {
 		return i.keeping(shared, fetched.from(source), func(source Source) error { return i.runRewind(ctx, source) })
@@ -114,6 +115,7 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		err = i.completeWAL(ctx, source, openSegment)
 	}
 	if err == nil {
+		i.keepOwnSlot(ctx, source, slot, openSegment)
 		err = i.ws.Publish(rewindingDir, dataDir)
 	}
 	return errors.Join(err, i.abandonRewind())

@@ -9,17 +9,21 @@
 **Fix.** While just one seat in reach has a slot and another is making its own, the primary ends the write transactions that have run for a second (`capture/hasten.go`). It has routers settle
 the prepared ones. So a few seconds after any fault, two seats can decode again, whatever took the slot.
 
+If the last seat is cut off or killed within those seconds, the stream waits for it. It used to lose its slot when it was rewound. It now keeps that if the primary's can't continue the log
+(`postgres/ownslot.go`). This is sound since a rewound seat replays all that the primary wrote, and PostgreSQL invalidates a slot whose catalog rows that removes.
+
 | Other options | Why not |
 |---|---|
 | Hand the primary's slot to the seat | That needs a restart of the seat's PostgreSQL, and up to 16 GB of old WAL. It is no help when the primary is the one that lacks a slot |
-| Keep the last slot through a rewind | No help if that disk is lost. And only replay proves that the catalogs' rows are still there |
+| Keep the last slot through a copy too | A copy doesn't replay what the primary wrote before it, so nothing proves that the catalogs' rows are still there |
 | End writers as soon as any seat lacks a slot | One old disk would cost every long transaction, though the stream could still bear another fault |
 
-**Cost.** Those transactions get 40001. It takes two seats that have no slot or are away.
+**Cost.** Those transactions get 40001. It takes two seats that have no slot or are away. A rewind asks the primary one more question, for at most 2 s.
 
-**What is left.** A fault of the last seat within those seconds still stops the stream: the earlier fault was not mended yet, and `status` did not call the shard whole. A part whose deciding shard
-is down can't be ended, and keeps that window open.
+**What is left.** The stream still stops if the last seat fails within those seconds, and its disk or slot is lost or it must take a copy. So it does if the primary no longer has the slot's WAL,
+or a catalog was rewritten since the slot's start. The earlier faults were not mended yet, and `status` did not call the shard whole. A part whose deciding shard is down can't be ended, and keeps that window open.
 
-No fix is possible once no slot is left, since PostgreSQL can't decode WAL from before a slot was made.
+No timing closes it: a seat that lacks a slot is needed for every commit from the moment that the third seat fails. And PostgreSQL makes no slot that starts in the past. A node would have to forge the files of one,
+restart its PostgreSQL, and search the WAL itself for removed catalog rows. That was not built, since a mistake there gives wrong lines where the stream now stops and says so.
 
-**Tests.** `TestAnOpenWriteGivesWayToASecondSlot`. `TestTheStreamOutlastsTheLossOfItsLastSlot` is expected to fail.
+**Tests.** `TestAnOpenWriteGivesWayToASecondSlot`, `TestTheLastSlotOutlastsItsSeatsRewind` and `TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound`. `TestTheStreamOutlastsTheLossOfItsLastSlot` is expected to fail.

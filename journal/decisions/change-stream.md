@@ -78,7 +78,7 @@ seat can catch up from `wal_keep_size`, and only an operator can accept a gap.
 
 What remains:
 
-- If the only seat that can decode must itself be rewound or copied, its slot is lost, and the operator has to restart the stream.
+- If the only seat that can decode must itself be copied, its slot is lost, and the operator has to restart the stream.
   That takes both other seats to be without a usable slot at once. Keeping a seat's own slot through a copy was not built: only
   replay tells whether the catalog rows that a slot needs were pruned, and a copy skips it.
 - The throttle is a pause at the gate, of 3 s at most. It slows reads too, and a writer that goes on for long enough still passes

@@ -10,7 +10,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 5 | A machine that is restored with its memory passes for current | [No fix is possible](../bugs/losses-that-no-process-can-see.md) |
 | 6 | A lost write of a page with no pin is never found | [No fix is possible](../bugs/query-reads-a-stale-page.md) |
 | 7 | A write spreads a page that differs | [Partly](../bugs/write-spreads-a-page-that-differs.md) |
-| 8 | Faults in turn stopped the stream | [Fixed](../bugs/faults-in-turn-stop-the-stream.md), but for some seconds |
+| 8 | Faults in turn stopped the stream | [Fixed](../bugs/faults-in-turn-stop-the-stream.md), but for a disk that is lost or copied in some seconds |
 | 9 | The stream drops old changes, and has no lines for a rewrite | [No fix is possible](stream-limits.md) |
 | 10 | A wrong `trust_map()`, or a seat of 0.2.0 after a vouch | [No fix is possible](../bugs/losses-that-no-process-can-see.md) |
 | 11 | A slow clock misordered two vouches | [Fixed](sightings.md#vouches-and-clocks), if some router knows |

@@ -49,6 +49,36 @@ func TestAnOpenWriteGivesWayToASecondSlot(t *testing.T) {
 	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
 }
 
+func TestTheLastSlotOutlastsItsSeatsRewind(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+	old, replicas := s.Primary(0), s.Replicas(0)
+	// This keeps the replicas from making slots, and has a row for the stream.
+	s.onPrimary("BEGIN; INSERT INTO public.t VALUES (31); PREPARE TRANSACTION 'job'")
+	s.loseSlot(replicas[0].Name)
+	s.loseSlot(replicas[1].Name)
+	s.write(10)
+	s.Cut(old.Name)
+	_, err := s.beneath(old.Name, "SET synchronous_commit = local; INSERT INTO public.t VALUES (-1)")
+	require.NoError(t, err)
+	s.Kill(old.Name)
+	heir := s.PrimaryAfter(0, old.Epoch)
+	s.AwaitWritable(0, 0)
+	s.write(10)
+	s.onPrimary("COMMIT PREPARED 'job'")
+	s.written++
+	s.awaitWhy(heir.Name, "waits for a seat that is out of reach")
+
+	s.Heal(old.Name)
+	s.Start(old.Name)
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+	require.Contains(t, dev.LogTail(old.Log, 10000), "keeps its own slot through the rewind")
+	s.WaitWhole()
+	s.await(s.Primary(0).Name, decoding, "1")
+}
+
 // loseSlotsInTurn lets no seat make another meanwhile, and then writes ten rows.
 func (s *shard) loseSlotsInTurn() (primary dev.Process) {
 	release, primary := s.pin(), s.Primary(0)

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/chans"
@@ -29,10 +32,10 @@ type peerRequest struct {
 }
 
 // ask yields the blocks with which a peer answers, until an error.
-func (t *term) ask(ctx context.Context, peer int, request peerRequest, yield func(changes.Block) error) error {
+func (c *Capture) ask(ctx context.Context, peer int, request peerRequest, yield func(changes.Block) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := t.Seat.DialPeer(ctx, peer, Purpose)
+	conn, err := c.Seat.DialPeer(ctx, peer, Purpose)
 	if err != nil {
 		return err
 	}
@@ -64,6 +67,29 @@ func (t *term) watch(ctx context.Context, peer int) {
 			return
 		}
 	}
+}
+
+// LeaderLacksSlot reports whether the primary says that its slot can't continue the log. It needs no term, and waits only briefly.
+func (c *Capture) LeaderLacksSlot(ctx context.Context) bool {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var lacks atomic.Bool
+	var asking sync.WaitGroup
+	for peer := range c.Seat.Peers() {
+		asking.Go(func() {
+			_ = c.ask(ctx, peer, peerRequest{States: true}, func(block changes.Block) error { // silence counts as no
+				var s state
+				if json.Unmarshal(block.Body(), &s) == nil && s.Epoch != 0 && s.Leads {
+					lacks.Store(!s.canDecode())
+					cancel()
+				}
+				return ctx.Err()
+			})
+		})
+	}
+	asking.Wait()
+	return lacks.Load()
 }
 
 // copyLog follows a peer's log: from the tip of this one, or else in its place.

@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/changes/decode"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
 )
@@ -162,7 +163,7 @@ func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
 
 // doubts says that only a walsender can tell whether the slot is sound, since one that has yet to move needs no file.
 func (t *term) doubts(restart wal.LSN) bool {
-	_, err := os.Stat(t.Postgres.Data.Path(decode.RestartFile(restart)))
+	_, err := os.Stat(t.Postgres.Data.Path(datadir.RestartFile(restart)))
 	return err != nil && restart != t.fileless
 }
 

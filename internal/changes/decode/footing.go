@@ -12,19 +12,13 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
 )
 
 // ErrUnsound says that the slot would leave out changes, and so is of no use.
 var ErrUnsound = errors.New("the slot has lost the file that it restarts from")
-
-const restartFolder = "pg_logical/snapshots"
-
-// RestartFile names the file of a data directory that a slot needs, once it has moved to restart at lsn.
-func RestartFile(lsn wal.LSN) string {
-	return fmt.Sprintf("%s/%X-%X.snap", restartFolder, uint32(lsn>>32), uint32(lsn))
-}
 
 // footing proves that a walsender misses nothing from start on (rule 15). One that lacks its RestartFile gives no error.
 // It skips each commit until the open transactions have ended, as a new slot does. Or it takes up a later file, and sends
@@ -92,7 +86,7 @@ func (f *footing) admit(data []byte) error {
 // orUnsound takes a walsender's error, and counts a RestartFile that is damaged as lost.
 func orUnsound(err error) error {
 	const dataCorrupted = "XX001"
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == dataCorrupted && strings.Contains(e.Message, restartFolder) {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == dataCorrupted && strings.Contains(e.Message, datadir.RestartFolder) {
 		return fmt.Errorf("%w: %w", ErrUnsound, err)
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/pgtest"
 )
 
@@ -57,7 +58,7 @@ func TestASlotThatHasLostItsFileDecodesNothing(t *testing.T) {
 				require.Len(t, parse(t, text(s.decode(s.tip, s.flushed()))), 2)
 			}
 
-			require.NoError(t, c.spoil(s.Data.Path(decode.RestartFile(restart))))
+			require.NoError(t, c.spoil(s.Data.Path(datadir.RestartFile(restart))))
 			require.ErrorIs(t, s.decodeTo(s.tip, s.flushed(), func(block changes.Block) { t.Errorf("it went on to %s", block.Tip().Through) }), decode.ErrUnsound)
 			pgtest.Query(t, s.node, "SELECT pg_terminate_backend(active_pid)"+ofSlot)
 			pgtest.Query(t, job, "ROLLBACK")

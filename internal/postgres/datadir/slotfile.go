@@ -3,6 +3,7 @@ package datadir
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
@@ -18,12 +19,35 @@ type SlotState []byte
 const (
 	slotMagic, slotVersion, slotBytes = 0x1051CA1, 5, 200
 
-	slotChecksumAt, slotVersionAt, slotLengthAt  = 4, 8, 12
-	slotNameAt, slotCatalogXminAt, slotRestartAt = 16, 92, 96
+	slotChecksumAt, slotVersionAt, slotLengthAt           = 4, 8, 12
+	slotNameAt, slotCatalogXminAt, slotRestartAt          = 16, 92, 96
+	slotPersistencyAt, slotInvalidatedAt, slotConfirmedAt = 84, 104, 112
 )
 
 // SlotPath is where a data directory has a slot's state.
 func SlotPath(slot string) string { return filepath.Join("pg_replslot", slot, "state") }
+
+// RestartFolder has the files that logical slots restart from.
+const RestartFolder = "pg_logical/snapshots"
+
+// RestartFile names the file of a data directory that a logical slot needs, once it has moved to restart at lsn.
+func RestartFile(lsn wal.LSN) string {
+	return fmt.Sprintf("%s/%X-%X.snap", RestartFolder, uint32(lsn>>32), uint32(lsn))
+}
+
+// Confirmed is where a logical slot goes on decoding. It is zero if the file is damaged, or the slot unfinished or invalid.
+func (s SlotState) Confirmed() wal.LSN {
+	order := binary.NativeEndian
+	if _, _, ok := s.Holds(); !ok || order.Uint32(s) != slotMagic || order.Uint32(s[slotChecksumAt:]) != s.checksum() ||
+		order.Uint32(s[slotPersistencyAt:]) != 0 || order.Uint32(s[slotInvalidatedAt:]) != 0 {
+		return 0
+	}
+	return wal.LSN(order.Uint64(s[slotConfirmedAt:]))
+}
+
+func (s SlotState) checksum() uint32 {
+	return crc32.Checksum(s[slotVersionAt:], crc32.MakeTable(crc32.Castagnoli))
+}
 
 // Holds returns the slot's horizon for the catalogs, and the start of its WAL.
 func (s SlotState) Holds() (xmin uint32, restart wal.LSN, ok bool) {
@@ -43,7 +67,7 @@ func PhysicalState(slot string, horizon relfile.XID, restart wal.LSN) SlotState 
 	copy(s[slotNameAt:], slot)
 	order.PutUint32(s[slotCatalogXminAt:], uint32(horizon))
 	order.PutUint64(s[slotRestartAt:], uint64(restart))
-	order.PutUint32(s[slotChecksumAt:], crc32.Checksum(s[slotVersionAt:], crc32.MakeTable(crc32.Castagnoli)))
+	order.PutUint32(s[slotChecksumAt:], s.checksum())
 	return s
 }
 

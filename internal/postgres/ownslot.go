@@ -1,0 +1,76 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"zoneproof/internal/postgres/datadir"
+	"zoneproof/internal/wal"
+)
+
+// A seat that is rewound may have the last slot that can continue the change log (rule 15). That slot stays sound if it stands
+// in the WAL that both logs share. The rewound data replays all that the primary has written since, and PostgreSQL
+// itself invalidates the slot at any record that removes a catalog's row which it needs. A copy replays less, and so can't keep its own.
+
+// ownSlot is what Slot needs of the data from before a rewind.
+type ownSlot struct {
+	state   datadir.SlotState
+	restart wal.LSN
+	// restartFile is nil if the slot has none.
+	restartFile []byte
+}
+
+// readOwnSlot is nil unless the slot owes nothing to the WAL after shared.
+func (i *Instance) readOwnSlot(shared wal.LSN) *ownSlot {
+	state, _ := os.ReadFile(i.Data.Path(datadir.SlotPath(Slot))) // without it, nothing is confirmed
+	if confirmed := datadir.SlotState(state).Confirmed(); confirmed == 0 || confirmed > shared || i.ws.Exists(filepath.Join(dataDir, UnripeFile)) {
+		return nil
+	}
+	// Those files tell of a rewritten catalog. The primary may have dropped them, and some may be of the lost WAL.
+	if mappings, err := os.ReadDir(i.Data.Path("pg_logical/mappings")); err != nil || len(mappings) > 0 {
+		return nil
+	}
+	own := &ownSlot{state: state}
+	_, own.restart, _ = own.state.Holds()
+	own.restartFile, _ = os.ReadFile(i.Data.Path(datadir.RestartFile(own.restart))) // a decoder proves that it can do without
+	return own
+}
+
+// keepOwnSlot puts the slot into the rewound data, if the primary's is of no use. A failure costs only that.
+func (i *Instance) keepOwnSlot(ctx context.Context, source Source, own *ownSlot, openSegment string) {
+	if own == nil || i.LeaderLacksSlot == nil || !i.LeaderLacksSlot(ctx) {
+		return
+	}
+	if err := i.restoreOwnSlot(ctx, source, own, openSegment); err != nil {
+		i.ws.Log().Warn("cannot keep the change stream's slot through the rewind", "err", err)
+		return
+	}
+	i.ws.Log().Info("keeps its own slot through the rewind, since the primary's cannot continue the change stream")
+}
+
+func (i *Instance) restoreOwnSlot(ctx context.Context, source Source, own *ownSlot, openSegment string) error {
+	conn, err := source.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	open, _ := wal.ParseSegmentName(openSegment)
+	if err := i.fetchWAL(ctx, &inheritance{conn: conn, restart: own.restart, epoch: open.Epoch}, rewindingDir); err != nil {
+		return err
+	}
+	// The primary's files are those of a slot that began later, and knows less.
+	folder := filepath.Join(rewindingDir, datadir.RestartFolder)
+	theirs, err := os.ReadDir(i.ws.Path(folder))
+	for _, file := range theirs {
+		err = errors.Join(err, i.ws.Remove(filepath.Join(folder, file.Name())))
+	}
+	if err == nil && own.restartFile != nil {
+		err = i.ws.WriteFile(filepath.Join(rewindingDir, datadir.RestartFile(own.restart)), string(own.restartFile))
+	}
+	if err != nil {
+		return err
+	}
+	return datadir.In(i.ws, rewindingDir).WriteSlot(Slot, own.state)
+}
