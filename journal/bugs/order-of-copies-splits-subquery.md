@@ -1,4 +1,4 @@
-# One subquery gave each shard another value (fixed)
+# One subquery gave each shard another value (partly open)
 
 **How it showed.** A tester of the core ran `UPDATE t SET v = (SELECT id FROM ref ORDER BY rank LIMIT 1)` with a tie, and two values were stored. One failed insert and a vacuum had left the copies in different orders.
 
@@ -50,4 +50,9 @@ Each shard's value is one that PostgreSQL could give. A refusal would stop every
 **Fix for the second, in a statement's own text.** An independent tester of the known list showed in release 0.3.0 that this difference is a wrong answer. On several shards, such a subquery's sums now take their inputs in the order of their values, and `max` and `min` in that of their text, unless the proof above spares them.
 Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, and leaves policies alone. It costs a sort, and such a `max` uses no index.
 
-**Still open.** The same in a view, a policy or a function, and the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.
+**Fix for sums in views and policies.** `CREATE VIEW`, `CREATE POLICY` and `ALTER POLICY` give such a sum that order before it is stored, which `pg_views` and `pg_policies` show. It costs a sort.
+`TestOnlyDoubtfulSumsOfCopiesAreStoredWithAnOrder` checks the text.
+
+**Not taken.** A stored `max` with an order would lose its index in every statement, which is how the undone fix failed. Putting a view's query in its place works only for its owner, and changes what `schema.view.column` and its row type mean.
+
+**Still open.** Spellings in a view or a policy. Sums in one that is older than its table's conversion or than this fix, or that was made in a `DO` block, and a view's own sum where a subquery reads that view. Both in a function. And the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.

@@ -90,6 +90,9 @@ func testValueOfASubquery(t *testing.T, s servers) {
 		}
 	}
 	w.cluster.must("CREATE VIEW weighed AS SELECT k, " + sum + " FROM loads; UPDATE loads SET total = sum FROM weighed WHERE weighed.k = loads.k")
+	assert.NoError(t, unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")))
+	w.cluster.must(`CREATE VIEW spelled AS SELECT k, length((SELECT max(round(1.0, id)) FROM weights)::text) FROM loads;
+		UPDATE loads SET total = length FROM spelled WHERE spelled.k = loads.k`)
 	knownbug.Expect(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
 }
 

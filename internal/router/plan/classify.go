@@ -58,7 +58,7 @@ func classify(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		if function, ok := stmt.(*pg.CreateFunctionStmt); ok && err == nil {
 			plan.Definition = shareClock(n, s.SQL, function)
 		} else if err == nil {
-			plan.Definition = breakPolicyTies(n, node)
+			plan.Definition = orderStored(n, node)
 		}
 		return plan, err
 	}

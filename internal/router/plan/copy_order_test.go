@@ -78,3 +78,21 @@ func TestAPolicySortsOnlyByColumnsThatItReads(t *testing.T) {
 	assert.NotEmpty(t, orderOf("m"))
 	assert.Equal(t, orderOf("m.*"), orderOf("m"))
 }
+
+func TestOnlyDoubtfulSumsOfCopiesAreStoredWithAnOrder(t *testing.T) {
+	for _, around := range []string{"ALTER POLICY p ON t USING (v = (SELECT ?))", "CREATE VIEW w AS SELECT k, (SELECT ?) FROM t"} {
+		for query, want := range map[string]string{
+			"sum(sqrt(org)) FROM r":                    "sum(sqrt(org) ORDER BY sqrt(org)) FROM r",
+			"sum(sqrt(org) ORDER BY sqrt(org)) FROM r": "",
+			"sum(sqrt(org)) FROM r WHERE id = t.v":     "",
+			"sum(sqrt(v)) FROM t":                      "",
+			"sum(org) FROM r":                          "",
+			"max(price + 0.5) FROM r":                  "",
+		} {
+			if want != "" {
+				want = strings.Replace(around, "?", want, 1)
+			}
+			assert.Equal(t, want, planOf(t, New(0), scopeWithCopies(), strings.Replace(around, "?", query, 1)).Definition, query)
+		}
+	}
+}

@@ -15,8 +15,8 @@ import (
 	"zoneproof/internal/terse"
 )
 
-// Each shard runs a policy by itself, and no router can rewrite it then. So the ties of its
-// subqueries of reference tables are broken when it is stored.
+// Each shard runs a policy or a view by itself, and no router can rewrite it then. So when either is stored, the sums in
+// its subqueries of reference tables get an order, and a policy's ties are broken.
 
 // policyStmt is a CREATE POLICY or an ALTER POLICY.
 type policyStmt interface {
@@ -25,18 +25,23 @@ type policyStmt interface {
 	GetWithCheck() *pg.Node
 }
 
-// breakPolicyTies returns the text that several shards must run for DDL, or "" if that is its own.
-func breakPolicyTies(n naming.Names, node *pg.Node) string {
-	if _, ok := ast.Unwrap(node).(policyStmt); !ok {
+// orderStored returns the text that several shards must run for DDL, or "" if that is its own.
+func orderStored(n naming.Names, node *pg.Node) string {
+	_, isPolicy := ast.Unwrap(node).(policyStmt)
+	if !isPolicy && node.GetViewStmt() == nil {
 		return ""
 	}
 	node = proto.CloneOf(node)
-	stmt, _ := ast.Unwrap(node).(policyStmt)
-	a := newAnalysis(new(reader), n, &Statement{breaksTies: true, definesPolicy: true}, Plan{})
-	table, _ := n.Relation(stmt.GetTable())
-	row := confine.RowSource{Columns: a.columnsOf(table, confine.NoSlot)}.Aliased(stmt.GetTable().GetRelname(), nil)
-	row.Tables[0].Sharded = true // or it may become so
-	if a.walk(confine.NewLevel(nil).Seeing(row), stmt.GetQual(), stmt.GetWithCheck()); a.Err != nil || !a.Has(effect.LeavesTies) {
+	a := newAnalysis(new(reader), n, &Statement{breaksTies: isPolicy, sortsInputs: true, stored: true}, Plan{})
+	if stmt, ok := ast.Unwrap(node).(policyStmt); ok {
+		table, _ := n.Relation(stmt.GetTable())
+		row := confine.RowSource{Columns: a.columnsOf(table, confine.NoSlot)}.Aliased(stmt.GetTable().GetRelname(), nil)
+		row.Tables[0].Sharded = true // or it may become so
+		a.walk(confine.NewLevel(nil).Seeing(row), stmt.GetQual(), stmt.GetWithCheck())
+	} else {
+		a.query(node.GetViewStmt().GetQuery(), confine.NewLevel(nil))
+	}
+	if a.Err != nil || !a.Has(effect.LeavesRounding) && (!isPolicy || !a.Has(effect.LeavesTies)) {
 		return ""
 	}
 	sql, _ := deparser.Deparse(node)

@@ -29,6 +29,9 @@ func (q *copyQuery) noteRounding(call *pg.FuncCall) {
 	}
 	value := call.GetArgs()[0]
 	if !totals[name] {
+		if a.statement.stored { // it would cost max its index, even in statements of one shard
+			return
+		}
 		value = textInC(value)
 	}
 	if a.Add(effect.LeavesRounding); a.statement.sortsInputs {

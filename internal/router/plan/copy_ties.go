@@ -116,7 +116,7 @@ func (q *copyQuery) orderByKeys(order *[]*pg.Node, distinctOn []*pg.Node) {
 	var keys []*pg.Node
 	for _, t := range q.tables {
 		key := t.key()
-		if q.a.statement.definesPolicy && len(q.lacking(*order, key)) > 0 {
+		if q.a.statement.stored && len(q.lacking(*order, key)) > 0 {
 			key = q.shownColumns(t)
 		}
 		keys = append(keys, key...)

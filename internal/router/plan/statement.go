@@ -29,8 +29,8 @@ type Statement struct {
 	breaksTies bool
 	// sortsInputs has it sort the inputs of aggregates, for SortInputs.
 	sortsInputs bool
-	// definesPolicy is for [breakPolicyTies].
-	definesPolicy bool
+	// stored is for [orderStored].
+	stored bool
 }
 
 // Source is the whole string.
