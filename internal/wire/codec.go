@@ -168,6 +168,11 @@ func (r *Reply) code(c *coder) {
 		c.flag(&r.Misrouted)
 		codeObligations(c, &r.Obligations)
 	}
+	if c.version >= 5 {
+		for i := range length(c, &r.Undrawn) {
+			c.text(&r.Undrawn[i])
+		}
+	}
 }
 
 // Encode appends the fields that a link of this version carries.

@@ -270,6 +270,8 @@ const (
 	Outdrawn
 	// PausesTurns joins PausesTriggers if the statement stores zoneproof.turns instead, and pauses at each. Those replies have Levels, and so may each Resume.
 	PausesTurns
+	// AsksUndrawn asks for a reply's Undrawn, if some function may call currval or lastval.
+	AsksUndrawn
 )
 
 // End says what follows a request's steps.
@@ -315,6 +317,8 @@ type Reply struct {
 	Misrouted bool
 	// Obligations are what the steps have left for the router to check, whether or not they succeeded. They need version 4.
 	Obligations []Obligation
+	// Undrawn names some of the steps' Sequences from which the stream has yet to draw. It needs version 5.
+	Undrawn []string
 }
 
 // Outcome ends a request.

@@ -20,10 +20,13 @@ At first any draw elsewhere outdated every sequence. An independent tester of th
 
 **Third fix.** A backend forgets its draws when the transaction ends. A later transaction's `currval` then failed with 55000, and code that caught this went on as if the session had never drawn.
 A session now remembers the last 64 sequences of sharded tables that it may have drawn from. For those, and then for `lastval`, the error is a refusal, which no handler can catch. That costs one `SET LOCAL` before a statement that may call either.
-It has another cost, which an independent tester of it found. The router goes by the plan, so an insert of no rows counts as a draw. A later `lastval` under a handler is then refused, where PostgreSQL runs the handler.
-`DISCARD SEQUENCES` clears that. A cure needs each node to report what it really drew.
 
-**Still open.** The same for a sequence that feeds no sharded table, since no plan names it, in dynamic SQL, and after a door has moved the session.
-To refuse for all such sequences would stop every trigger that tries `currval` first and then draws. Left to try: have the router keep the session's last values, and a door's bookmark carry them.
+**Fourth fix.** An independent tester found that an insert of no rows then counted as a draw, since the router went by the plan. A later `lastval` under a handler was refused, where PostgreSQL runs the handler.
+A node now says from which of a statement's sequences its backend has not drawn, and the session forgets those. That costs one more call after a statement that may draw, only in a database whose functions call `currval` or `lastval`.
+A door now also keeps the session's list, so a move no longer empties it.
 
-**Tests.** `TestDrawsOnSeveralBackends/a_recalled_value` and `a_recall_after_a_commit`, whose last step is expected to fail.
+**Still open.** A handler still misses an earlier transaction's draw from a sequence that feeds no sharded table, or one in dynamic SQL, since no plan names those.
+To refuse for all such sequences would stop every trigger that tries `currval` first and then draws. To give the right value, a node would have to search `pg_locks` after each statement that may draw, and would still miss those that fail. That was not built.
+A statement that drew nothing still counts if it failed, if its sequence had to be brought level on its own backend, or if only a `DO` block calls `lastval`. `DISCARD SEQUENCES` clears that refusal.
+
+**Tests.** `TestAMovedSessionKnowsWhichSequencesItHasDrawnFrom`, `TestDrawsOnSeveralBackends/a_recalled_value`, `a_recall_after_no_rows`, and `a_recall_after_a_commit`, whose last step is expected to fail.

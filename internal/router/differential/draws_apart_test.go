@@ -119,12 +119,24 @@ func testRecallAfterNoRows(t *testing.T, s servers) {
 		CREATE FUNCTION last_or_none(key int, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN
 			BEGIN id := lastval(); EXCEPTION WHEN OTHERS THEN id := 0; END;
 			INSERT INTO hampers VALUES (key); END $$`)
-	c.must(keys.Replace("INSERT INTO hampers SELECT k FROM hampers WHERE k = KB"))
-	var err error
-	if got := c.do(request{sql: keys.Replace("SELECT last_or_none(KB)")}); got.err != nil {
-		err = got.err
+	recall := request{sql: keys.Replace("SELECT last_or_none(KB)")}
+	for _, nothing := range lines(`
+		INSERT INTO hampers SELECT k FROM hampers WHERE k = KB AND id < 0
+		INSERT INTO hampers SELECT k FROM hampers WHERE id < 0`) {
+		for _, extended := range []bool{false, true} {
+			c.must("DISCARD SEQUENCES")
+			require.Empty(t, c.do(request{sql: keys.Replace(nothing), extended: extended, inBlock: extended}).Code)
+			assert.Equal(t, []string{` "0"`}, c.do(recall).Rows, nothing)
+		}
 	}
-	knownbug.Expect(t, "lastval-gives-a-value-never-drawn", err, "an earlier transaction drew")
+	for _, draws := range lines(`
+		INSERT INTO hampers VALUES (KB) ON CONFLICT DO NOTHING
+		INSERT INTO hampers VALUES (KA); INSERT INTO hampers SELECT k FROM hampers WHERE id < 0
+		INSERT INTO hampers VALUES (KA), (KB)`) {
+		c.must("DISCARD SEQUENCES")
+		c.must(keys.Replace(draws))
+		assert.Equal(t, "0A000", c.do(recall).Code, draws)
+	}
 }
 
 func testUnnamedDraws(t *testing.T, s servers) {

@@ -20,6 +20,7 @@ import (
 // They are nil if the session must draw them itself.
 func (co *Coordinator) TakeKeys(order sequence.Order) ([][]byte, waits.Moment, error) {
 	co.Tx.drawsBeside(nil, order.Sequence)
+	co.Tx.levels.MayDraw(sequence.Anywhere, order.Sequence)
 	co.Tx.levels.TakesKeys = true
 	defer func() { co.Tx.levels.TakesKeys = false }()
 	return co.levels.Stock.Take(co.Interrupt.Ctx, order)
@@ -126,17 +127,25 @@ func (tx *transaction) drawsBeside(drawing *part, sequences ...string) {
 	add(&tx.levels.Drawn)
 }
 
-// rememberDraws comes at the end of a transaction, whose backends then forget theirs. It keeps only the sequences whose names are known.
-func (co *Coordinator) rememberDraws() {
-	for _, name := range co.Tx.levels.Drawn {
-		if name != "" && name != anyInterleaved && name != anyAtHome && !slices.Contains(co.drawnBefore, name) {
-			co.drawnBefore = append(co.drawnBefore[max(len(co.drawnBefore)+1-maxDrawnBefore, 0):], name)
+// rememberDraws comes at the end of a transaction, whose backends then forget theirs.
+func (co *Coordinator) rememberDraws() { co.drawnBefore = co.drawnSoFar() }
+
+// drawnSoFar has only the sequences whose names are known. No list is changed once it has been returned.
+func (co *Coordinator) drawnSoFar() []string {
+	drawn := co.drawnBefore
+	for name := range co.Tx.levels.Named {
+		if !slices.Contains(drawn, name) {
+			drawn = append(slices.Clip(drawn[max(len(drawn)+1-maxDrawnBefore, 0):]), name)
 		}
 	}
+	return drawn
 }
 
 // DiscardDraws is for DISCARD SEQUENCES.
-func (co *Coordinator) DiscardDraws() { co.drawnBefore, co.Tx.levels.Drawn = nil, nil }
+func (co *Coordinator) DiscardDraws() {
+	co.drawnBefore = nil
+	co.Tx.levels.DiscardDraws()
+}
 
 // listSequences gives a setting some names before the request's own steps.
 func (x *exchange) listSequences(setting string, names []string) {
@@ -175,6 +184,15 @@ func (x *exchange) followDraws() {
 		}
 		tx.drawsBeside(p, unnamed)
 		tx.drawsBeside(p, step.Sequences...)
+		told := step.Flags&wire.AsksUndrawn != 0 && tx.part(p.shard) == p
+		tx.levels.MayDraw(terse.Choose(told, p.shard, sequence.Anywhere), step.Sequences...)
 		p.drew = true
+	}
+}
+
+// hearUndrawn takes a request's last reply.
+func (x *exchange) hearUndrawn(reply *wire.Reply) {
+	if tx := &x.co.Tx; reply.Undrawn != nil && tx.part(x.part.shard) == x.part {
+		tx.levels.NotDrawn(x.part.shard, reply.Undrawn)
 	}
 }

@@ -29,6 +29,15 @@ BEGIN
     PERFORM zoneproof.set_config('zoneproof.outdated_draws', zoneproof.marks_of_draws(), true), zoneproof.set_config('zoneproof.leveled', leveled, true);
 END $$;
 
+-- Takes and gives a list of names in JSON.
+CREATE OR REPLACE FUNCTION zoneproof.undrawn(secret bytea, names text) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+BEGIN
+    PERFORM zoneproof.require_node(secret);
+    RETURN to_json(ARRAY(SELECT name FROM json_array_elements_text(names::json) AS name, to_regclass(name) AS source
+        WHERE CASE WHEN source IS NOT NULL THEN zoneproof.mark_of_draw(source) IS NULL END));
+END $$;
+
 -- Two settings list the sequences of such draws. There * stands for any that is interleaved, and + for any other.
 -- Returns its argument. Two sequences may give the same value, so that of lastval is new if any sequence's is.
 CREATE OR REPLACE FUNCTION zoneproof.require_new_draw(source oid) RETURNS oid
