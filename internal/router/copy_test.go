@@ -233,6 +233,17 @@ func testBinaryCopy(w twins) {
 		})
 		w.sameRows("numbers", "after CopyFrom")
 	}
+	// Drivers that read row by row take a message for a row.
+	for _, source := range []string{
+		"numbers", "(SELECT * FROM numbers WHERE k + 0 = 4)", "(SELECT * FROM numbers WHERE k + 0 = 5)", "(SELECT * FROM numbers WHERE k + 0 = 99)",
+		"(TABLE numbers ORDER BY k)", "(TABLE numbers ORDER BY k LIMIT 0)",
+	} {
+		w.same("the messages of "+source, func(conn *pgx.Conn) (any, error) {
+			var sizes writeSizes
+			_, err := conn.PgConn().CopyTo(w.Context(), &sizes, "COPY "+source+" TO STDOUT (FORMAT binary)")
+			return fmt.Sprint(sizes), err
+		})
+	}
 	data := export("numbers")
 	damaged := []string{data, data + "x", "PGCOPY?" + data[7:], data[:len(data)-2] + "\x00\x09", data[:40] + "\xff\xff\xff\x00" + data[44:]}
 	for size := range min(len(data), 90) {
@@ -292,4 +303,12 @@ func testGeneratedKeys(w twins) {
 			w.query("SELECT n FROM " + table + " ORDER BY k LIMIT 20")
 		}
 	}
+}
+
+// writeSizes has the length of each write.
+type writeSizes []int
+
+func (s *writeSizes) Write(p []byte) (int, error) {
+	*s = append(*s, len(p))
+	return len(p), nil
 }

@@ -16,6 +16,7 @@ type copyOut struct {
 	*scatter.Spread
 	client *pgmsg.Output
 	format copyrows.Format
+	data   output
 	// begun has the shards that have sent data. One with no rows may send its first only after its triggers.
 	begun map[int]bool
 }
@@ -30,16 +31,9 @@ func To(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if err := reference.Update(s, p); err != nil {
 		return err
 	}
-	endCopyOut(&s.Out, c.format)
+	c.data.end(&s.Out)
 	c.Complete()
 	return nil
-}
-
-func endCopyOut(client *pgmsg.Output, f copyrows.Format) {
-	if f.Binary {
-		client.Message(pgmsg.CopyData, []byte(copyrows.BinaryTrailer)...)
-	}
-	client.Message(pgmsg.CopyDone)
 }
 
 func (c *copyOut) Take(m pgmsg.Message, last bool) {
@@ -47,11 +41,12 @@ func (c *copyOut) Take(m pgmsg.Message, last bool) {
 	case pgmsg.CopyOutResponse:
 		if delete(c.begun, c.Shard()); c.First() {
 			clear(c.begun)
+			c.data = newOutput(c.format)
 			c.client.Pass(m)
 		}
 	case pgmsg.CopyData:
-		if data := c.trim(m.Body()); len(data) > 0 {
-			c.client.Message(pgmsg.CopyData, data...)
+		if row := c.trim(m.Body()); len(row) > 0 {
+			c.data.row(c.client, row)
 		}
 		c.begun[c.Shard()] = true
 	case pgmsg.CopyDone:
@@ -60,8 +55,7 @@ func (c *copyOut) Take(m pgmsg.Message, last bool) {
 	}
 }
 
-// trim relies on PostgreSQL sending a message for each row. The binary header
-// shares that of the first row, or else the trailer's.
+// trim relies on PostgreSQL sending a message for each row.
 func (c *copyOut) trim(data []byte) []byte {
 	if !c.format.Binary {
 		if c.format.Header && !c.begun[c.Shard()] && !c.First() {
@@ -69,15 +63,11 @@ func (c *copyOut) trim(data []byte) []byte {
 		}
 		return data
 	}
-	header := 0
 	if !c.begun[c.Shard()] {
-		header = len(copyrows.BinaryHeader)
+		data = data[len(copyrows.BinaryHeader):]
 	}
-	if string(data[header:]) == copyrows.BinaryTrailer {
-		data = data[:header]
+	if string(data) == copyrows.BinaryTrailer {
+		return nil
 	}
-	if len(c.begun) == 0 {
-		return data
-	}
-	return data[header:]
+	return data
 }

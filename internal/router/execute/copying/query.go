@@ -12,6 +12,7 @@ import (
 // copyWriter turns the rows of a query into the data of a COPY TO STDOUT.
 type copyWriter struct {
 	format copyrows.Format
+	data   output
 	quoted []bool
 	// empty is what a shard sends for the same COPY of no rows.
 	empty  pgmsg.Answers
@@ -44,7 +45,7 @@ func Query(s *executor.Env, p *plan.Plan) error {
 	if err := s.Nested.RunNested(executor.Query{SQL: q.SQL, Values: pgmsg.BindValues(nil, formats)}, w.take); err != nil {
 		return pgmsg.Shifted(err, q.Offset)
 	}
-	endCopyOut(&s.Out, w.format)
+	w.data.end(&s.Out)
 	s.Out.Tag("COPY " + strconv.FormatUint(w.count, 10))
 	return nil
 }
@@ -57,12 +58,12 @@ func (w *copyWriter) take(client *pgmsg.Output, m pgmsg.Message) error {
 		client.Pass(m)
 	case pgmsg.DataRow:
 		if w.count++; w.format.Binary { // whose rows are laid out alike
-			client.Message(pgmsg.CopyData, m.Body()...)
+			w.data.row(client, m.Body())
 			return nil
 		}
 		w.values = (&pgmsg.Fields{Rest: m.Body()}).Values(w.values[:0])
 		w.line = w.format.AppendLine(w.line[:0], w.values, w.quoted)
-		client.Message(pgmsg.CopyData, w.line...)
+		w.data.row(client, w.line)
 	}
 	return nil
 }
@@ -73,7 +74,5 @@ func (w *copyWriter) begin(client *pgmsg.Output) {
 			client.Pass(m)
 		}
 	}
-	if w.format.Binary {
-		client.Message(pgmsg.CopyData, []byte(copyrows.BinaryHeader)...)
-	}
+	w.data = newOutput(w.format)
 }
