@@ -57,6 +57,21 @@ func TestUsersTypesKeepTheirOIDs(t *testing.T) {
 		assert.Equal(t, "1250", string(paid.Rows[0][0]))
 	}
 
+	t.Run("inside a range", func(t *testing.T) {
+		c := f.session(t, 0)
+		c.must(`CREATE TYPE rung AS (n int, mood temper); CREATE TYPE rungs AS RANGE (subtype = rung, multirange_type_name = ladder);
+			CREATE TABLE climbs (k bigint, part rungs, whole ladder); SELECT zoneproof.shard_table('climbs', 'k')`)
+		var rows [][][]byte
+		for _, key := range []string{"KA", "KB"} {
+			c.must("INSERT INTO climbs SELECT " + key + ", r, ladder(r, rungs((5, 'ok')::rung, NULL)) FROM rungs((1, 'sad')::rung, (2, 'ok')::rung) r")
+			read := c.conn.ExecParams(t.Context(), f.Replace("SELECT part, whole FROM climbs WHERE k = "+key), nil, nil, nil, inBinary).Read()
+			require.NoError(t, read.Err)
+			rows = append(rows, read.Rows...)
+		}
+		require.Len(t, rows, 2)
+		assert.Equal(t, rows[0], rows[1])
+	})
+
 	t.Run("beside a new overload", func(t *testing.T) {
 		c := f.session(t, 0)
 		c.must("CREATE TYPE tide AS ENUM ('low'); CREATE FUNCTION rank_of(temper) RETURNS int RETURN 1")

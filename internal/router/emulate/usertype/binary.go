@@ -19,6 +19,8 @@ var ErrBinaryObject = pgmsg.Unsupported("a regclass or the like is not supported
 type layout struct {
 	array, composite bool
 	base, element    uint32
+	// bound is the type of a range's bounds, and member that of a multirange's ranges.
+	bound, member uint32
 }
 
 // MayEmbedOIDs reports whether a type's binary form may have OIDs that differ between shards.
@@ -122,6 +124,14 @@ func (tr *Translator) translateValue(shard int, oid uint32, value []byte) {
 		dimensions, _, element := f.Number(word), f.Number(word), tr.translateOID(shard, &f)
 		for f.Bytes(2 * word * int(dimensions)); len(f.Rest) > 0; {
 			tr.translateValue(shard, element, f.Value())
+		}
+	case form.bound != 0:
+		for f.Bytes(1); len(f.Rest) > 0; { // the flags
+			tr.translateValue(shard, form.bound, f.Value())
+		}
+	case form.member != 0:
+		for f.Number(word); len(f.Rest) > 0; {
+			tr.translateValue(shard, form.member, f.Value())
 		}
 	case form.composite:
 		for f.Number(word); len(f.Rest) > 0; {

@@ -17,7 +17,9 @@ import (
 const FirstUserOID = 16384
 
 // TypesSQL lists users' types.
-const TypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname, typcategory, typbasetype, typelem
+const TypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname, typcategory, typbasetype, typelem,
+	(SELECT rngsubtype FROM pg_catalog.pg_range WHERE rngtypid OPERATOR(pg_catalog.=) types.oid),
+	CASE WHEN typtype OPERATOR(pg_catalog.=) 'm' THEN (SELECT rngtypid FROM pg_catalog.pg_range WHERE rngmultitypid OPERATOR(pg_catalog.=) types.oid) END
 	FROM (SELECT xmin AS author, * FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.>=) 16384) AS types`
 
 // typeList has a shard's types: their OIDs by schema and name, and their layouts.
@@ -31,7 +33,10 @@ func readTypes(output pgmsg.Answers) typeList {
 	for _, row := range output.Rows() {
 		oid, category := parseOID(row[0]), string(row[3])
 		list.oids[[2]string{string(row[1]), string(row[2])}] = oid
-		list.layouts[oid] = layout{array: category == "A", composite: category == "C", base: parseOID(row[4]), element: parseOID(row[5])}
+		list.layouts[oid] = layout{
+			array: category == "A", composite: category == "C",
+			base: parseOID(row[4]), element: parseOID(row[5]), bound: parseOID(row[6]), member: parseOID(row[7]),
+		}
 	}
 	return list
 }
