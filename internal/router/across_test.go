@@ -20,7 +20,7 @@ func TestWritesAcrossShards(t *testing.T) {
 	f := newFixture(t, dev.Options{})
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, fixture){
 		"deadlock": testDeadlock, "long wait": testLongWait, "canceled copy": testCanceledCopy,
-		"concurrent index": testConcurrentIndex,
+		"concurrent index": testConcurrentIndex, "reindex of partitions": testReindexOfPartitions,
 	}) {
 		t.Run(name, func(t *testing.T) {
 			f.session(t, 0).must(resetSQL)
@@ -218,4 +218,37 @@ func TestAConcurrentIndexIsResumed(t *testing.T) {
 	c.must("DROP INDEX resumed")
 	cluster.Start(killed...)
 	cluster.Steady()
+}
+
+func testReindexOfPartitions(t *testing.T, f fixture) {
+	c := f.session(t, 0)
+	c.must(`CREATE TABLE aisles (k bigint, n int, PRIMARY KEY (k, n)) PARTITION BY LIST (n);
+		CREATE TABLE "Front aisle" PARTITION OF aisles FOR VALUES IN (1);
+		CREATE TABLE back_aisles PARTITION OF aisles DEFAULT PARTITION BY HASH (n);
+		CREATE TABLE back_aisle PARTITION OF back_aisles FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE TABLE no_aisles (n int PRIMARY KEY) PARTITION BY LIST (n);
+		SELECT zoneproof.shard_table('aisles', 'k')`)
+	c.must("INSERT INTO aisles VALUES (KA, 1), (KB, 1)")
+	versions := func() (all []string) {
+		for _, key := range []string{"KA", "KB"} {
+			for _, index := range []string{"Front aisle_pkey", "back_aisle_pkey"} {
+				all = append(all, c.must("SELECT pg_class.xmin FROM aisles, pg_class WHERE k = "+key+" AND relname = '"+index+"'"))
+			}
+		}
+		return all
+	}
+	for _, what := range []string{"TABLE aisles", "(VERBOSE false) INDEX aisles_pkey"} {
+		before := versions()
+		c.expect("REINDEX "+what, "REINDEX", "ready I")
+		for i, after := range versions() {
+			require.NotEqual(t, before[i], after, what)
+		}
+		require.Contains(t, c.do(synced(run("REINDEX "+what))), "REINDEX")
+		c.expect("BEGIN; REINDEX "+what, "BEGIN", "error 25001", "ready E")
+		c.must("ROLLBACK")
+	}
+	c.expect("REINDEX TABLE no_aisles", "REINDEX", "ready I")
+	c.expect("REINDEX TABLE back_aisle", "REINDEX", "ready I")
+	c.expect("REINDEX INDEX aisles", "error 42809", "ready I")
+	c.expect("REINDEX TABLE no_such_aisles", "error 42P01", "ready I")
 }

@@ -75,6 +75,9 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 	plan := ddlPlan()
 	plan.placement.refusal, plan.placement.needsIndex = checkCodeOfDefinition(n, stmt), needsIndex(stmt)
 	plan.Alteration, plan.placement.rebuilds = alterationOf(n, stmt), rebuiltBy(stmt)
+	if reindex, ok := stmt.(*pg.ReindexStmt); ok {
+		plan.placement.reindex = &Reindex{reindex}
+	}
 	plan.Effects.AddIf(plan.Alteration != nil && plan.Alteration.Retyped != nil, effect.ForeignKeyAcross)
 	if alter, ok := stmt.(*pg.AlterTableStmt); ok {
 		var refusal error

@@ -103,6 +103,7 @@ type placement struct {
 	ownTables, rewrites bool
 	// rebuilds is for Rebuilds.
 	rebuilds string
+	reindex  *Reindex
 	// reindexes is for ReindexesConcurrently.
 	reindexes bool
 	// revives is for Revives, and needsIndex for BeyondFirstShard.

@@ -40,6 +40,8 @@ func (s Runner) run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 		return s.Config.GivingWay(func() error { return s.maintain(p, at, steps) })
 	case p.Revives() != "" || p.Rewrites():
 		return s.maintain(p, at, steps)
+	case p.Reindex() != nil && !s.Tx.InBlock():
+		return s.reindexNamed(p, at, steps)
 	}
 	return s.spread(p, at, steps)
 }
