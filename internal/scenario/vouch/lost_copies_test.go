@@ -135,3 +135,46 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	}
 	require.NoError(t, c.beneath(c.Primary(1), "SELECT 1 / (NOT zoneproof.doubts_copies())::int"))
 }
+
+// Shard 1 loses the delete of a hall, with its cascades. The operator then mends its copy, as the manual says.
+func TestALostCascadeIsFoundBeforeTheCopyIsServed(t *testing.T) {
+	t.Parallel()
+	const compare = "SELECT zoneproof.reference_table('halls')"
+	c := startCluster(t, 2)
+	c.shard = 1
+	conn := c.Connect(0)
+	for _, sql := range []string{
+		"CREATE TABLE halls (n numeric PRIMARY KEY)", "INSERT INTO halls VALUES (1.0), (2.0)", compare,
+		"CREATE TABLE stages (n numeric PRIMARY KEY REFERENCES halls ON DELETE CASCADE)", "INSERT INTO stages VALUES (2)", "SELECT zoneproof.reference_table('stages')",
+		"CREATE TABLE seats (k bigint, code int UNIQUE, hall int REFERENCES halls ON DELETE CASCADE)", "SELECT zoneproof.shard_table('seats', 'k')",
+		"CREATE TABLE shows (k bigint, hall int REFERENCES halls ON DELETE SET NULL) PARTITION BY RANGE (k)", "CREATE TABLE all_shows PARTITION OF shows DEFAULT",
+		"SELECT zoneproof.shard_table('shows', 'k')",
+		"INSERT INTO seats SELECT k, k, 1 + k % 2 FROM generate_series(1, 40) k", "INSERT INTO shows SELECT k, 1 + k % 2 FROM generate_series(1, 40) k",
+		"ALTER TABLE all_shows ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+	} {
+		_, err := conn.Exec(t.Context(), sql)
+		require.NoError(t, err, sql)
+	}
+	c.vouchPast("pg_class WHERE relname = 'all_shows' AND relforcerowsecurity", func(c *cluster) { c.await("DELETE FROM halls WHERE n = 1") })
+	c.await("TABLE t")
+	c.Steady()
+	require.NoError(t, c.beneath(c.Primary(1), "SET session_replication_role = replica; DELETE FROM public.halls WHERE n = 1"))
+	refused := func(sql, why string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			err := c.ask(sql)
+			require.NotEqual(t, "40001", pgsql.State(err))
+			assert.ErrorContains(c.t, err, why, sql)
+		}, patience, tick)
+	}
+	refused(compare, "shard 1 has rows of public.")
+	c.await("SET zoneproof.use_unchecked = on; DELETE FROM seats WHERE hall = 1")
+	refused(compare, "shard 1 has rows of public.all_shows")
+	refused("SELECT FROM t, halls", "a vouch may have lost writes")
+	c.await("UPDATE shows SET hall = NULL WHERE hall = 1")
+	c.await(compare)
+	c.await("SELECT FROM t, halls")
+	c.await("SELECT 1 / (count(*) = 0)::int FROM all_shows") // its row security still holds
+	refused("TABLE seats", "broken a constraint of public.seats")
+	c.await("ALTER TABLE t ADD IF NOT EXISTS note text")
+	require.NoError(t, c.beneath(c.Primary(1), "SELECT 1 / bool_and(convalidated)::int FROM pg_constraint WHERE contype = 'f'"))
+}

@@ -79,17 +79,46 @@ BEGIN
     END IF;
 END $$;
 
+-- A copy that an operator has mended fired no foreign key, so the rows of a lost cascade may still refer to what it lacks.
+-- PostgreSQL validates each such key again, in a block that is rolled back, since only this shard does so.
+CREATE OR REPLACE FUNCTION zoneproof.refuse_orphans(target oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    k record;
+    whole boolean := false;
+BEGIN
+    FOR k IN
+        SELECT c.oid, conname, conrelid::regclass AS child, relowner FROM pg_constraint c JOIN pg_class r ON r.oid = conrelid
+        WHERE confrelid = target AND convalidated AND relkind = 'r' AND conrelid NOT IN (SELECT relid FROM zoneproof.placements WHERE copied)
+            AND zoneproof.can_name(relowner, conrelid) AND (relowner = zoneproof.owner_of(target) OR NOT zoneproof.has_code(target)) -- rule 18
+    LOOP
+        UPDATE pg_constraint SET convalidated = false WHERE oid = k.oid;
+        PERFORM zoneproof.provide_runners(k.relowner), zoneproof.force_policies(ARRAY[k.child::oid], false), set_config('event_triggers', 'off', true);
+        EXECUTE zoneproof.call_of('run_for_' || k.relowner) USING format('ALTER TABLE %s VALIDATE CONSTRAINT %I', k.child, k.conname), NULL::text[], NULL::text;
+    END LOOP;
+    whole := true;
+    RAISE SQLSTATE 'ZP0RO';
+EXCEPTION WHEN foreign_key_violation THEN
+    PERFORM zoneproof.refuse(format('shard %s has rows of %s that violate the foreign key %I', zoneproof.this_shard(), k.child, k.conname),
+        format('A vouch has lost a change of %s, and its action on those rows. Delete them, or drop that key until they are mended.', target::regclass));
+WHEN SQLSTATE 'ZP0RO' THEN
+    IF NOT whole THEN
+        RAISE;
+    END IF;
+END $$;
+
 -- A router calls this once reference_table has given it one digest on every shard. An earlier release's compares nothing.
 CREATE OR REPLACE FUNCTION zoneproof.note_equal_copies() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.require_direct_call();
-    PERFORM zoneproof.end_doubt(oid) FROM pg_class
-    WHERE oid = nullif(current_setting('zoneproof.digested', true), '')::oid AND zoneproof.is_author() AND pg_has_role(session_user, relowner, 'USAGE');
+    PERFORM zoneproof.refuse_orphans(oid), zoneproof.allow_probe(), zoneproof.end_doubt(oid) FROM pg_class
+    WHERE oid = nullif(current_setting('zoneproof.digested', true), '')::oid AND zoneproof.is_doubted(oid)
+        AND zoneproof.is_author() AND pg_has_role(session_user, relowner, 'USAGE');
 END $$;
 
 -- Whether a superuser's own session is repeating DDL that a vouch has lost, on this shard alone.
 CREATE OR REPLACE FUNCTION zoneproof.repeats_lost_ddl() RETURNS boolean
 STABLE RETURN (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) AND current_setting('application_name') <> 'zoneproof move'; -- as a join's session has
 
-REVOKE EXECUTE ON FUNCTION zoneproof.end_doubt FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.end_doubt, zoneproof.refuse_orphans FROM PUBLIC;
