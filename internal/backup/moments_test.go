@@ -61,11 +61,11 @@ func TestARestoreHasNoLaterSetval(t *testing.T) {
 // What the open transaction did was acknowledged before the moment, but lies past the last commit.
 func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
 	o := startSteady(t, backup.Source{}, 2)
-	o.exec("CREATE SEQUENCE up", "CREATE SEQUENCE down INCREMENT -3 CACHE 5", "CREATE SEQUENCE reserved", "CREATE SEQUENCE soon")
+	o.exec("CREATE SEQUENCE up", "CREATE SEQUENCE down INCREMENT -3 CACHE 5", "CREATE SEQUENCE reserved", "CREATE SEQUENCE soon", "CREATE SEQUENCE next")
 	o.write(1)
 	o.exec("BEGIN", "SELECT nextval('up'), nextval('down') FROM generate_series(1, 500)", "SELECT setval('reserved', 500)")
 	at := time.Now()
-	o.exec("SELECT setval('down', -1)", "SELECT setval('soon', 1000)", "COMMIT")
+	o.exec("SELECT setval('down', -1)", "SELECT setval('soon', 1000)", "COMMIT", "SELECT setval('next', 1000)")
 	o.kept(at.Add(20 * time.Second)) // as much as clocks may differ by
 	o.exec("SELECT setval('up', 9223372036854775807)")
 	o.kept(time.Now())
@@ -79,7 +79,10 @@ func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
 		}
 	}
 	requireDraws(t, conn)
-	whileOpen(t, o.to, 0, at, requireDraws)
+	whileOpen(t, o.to, 0, at, func(t *testing.T, conn *pgx.Conn) {
+		requireDraws(t, conn)
+		require.Equal(t, []int64{1}, readNumbers(t, conn, "SELECT nextval('next')"), "no other shard's rows rest on it")
+	})
 	t.Run("one that came soon after", func(t *testing.T) {
 		next := readNumbers(t, conn, "SELECT nextval('soon')")[0]
 		knownbug.Expect(t, "restore-has-a-later-setval", terse.Choose(next == 1, nil, fmt.Errorf("it gives %d", next)), "it gives 1001")

@@ -46,6 +46,7 @@ func PlanShard(ctx context.Context, from backup.Source, number int, at time.Time
 		return nil, err
 	}
 	s := &p.shards[0]
+	s.alone = true
 	if err := s.read(ctx, p.at, p.at); err != nil {
 		return nil, err
 	}
