@@ -13,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/terse"
 )
 
 func (c *cluster) requireStopped(sql, code string) {
@@ -63,6 +65,22 @@ func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
 	var doubled int
 	require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT 2 * count(*) - count(DISTINCT k) - count(DISTINCT n) FROM orders").Scan(&doubled))
 	require.Zero(t, doubled)
+}
+
+func TestNoValueOfACycleIsGivenAgainAfterAVouch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.await("CREATE SEQUENCE IF NOT EXISTS turns CYCLE")
+	c.vouchPast("pg_class WHERE relname = 'turns'", func(c *cluster) { c.await("SELECT nextval('turns') FROM generate_series(1, 100)") })
+	c.await("TABLE t")
+	var again error
+	c.eventually(func() error {
+		if again = c.ask("SELECT 1 / (nextval('turns') > 100)::int"); pgsql.State(again) == "2200H" {
+			again = nil
+		}
+		return terse.Choose(pgsql.State(again) == "22012", nil, again)
+	})
+	knownbug.Expect(t, "vouch-sets-sequences-back", again, "division by zero")
 }
 
 func TestRepeatedDDLGivesNoKeyAgain(t *testing.T) {
