@@ -30,7 +30,7 @@ func (t *term) dateJoins(ctx context.Context, known []time.Time, then time.Time)
 		case len(added) < len(known):
 			added = append(added, known[len(added)])
 		case recorded:
-			added = append(added, t.marks.bound(wal.LSN(date.LSN), earlier(date.Time, t.Seat.AgreedTime())))
+			added = append(added, t.marks.bound(wal.LSN(date.LSN), earlier(date.Time, t.atMost())))
 		default:
 			added = append(added, then)
 		}

@@ -103,26 +103,30 @@ func (a *Archive) keepMarkingAsReplica(ctx context.Context) {
 
 // markAs counts the lag twice, since that also bounds the round trip by which the agreed time can be ahead.
 func (a *Archive) markAs(replica duty.Replica) {
-	if began, lag := a.Seat.AgreedTime(), replica.Lag(); lag < wire.MaxLag && replica.Readable() {
-		a.marks.add(mark{end: replica.Durable(), by: a.Seat.AgreedTime(), until: began.Add(-2 * lag)})
+	if began, lag := a.atLeast(), replica.Lag(); lag < wire.MaxLag && replica.Readable() {
+		a.marks.add(mark{end: replica.Durable(), by: a.atMost(), until: began.Add(-2 * lag)})
 	}
 }
 
 // nextMark waits for a round of the gate. The agreed time can be ahead by the last round trip, which after a pause is long.
 // That of this round is no longer than the wait, so with true clocks until is never too late.
 func (t *term) nextMark(ctx context.Context) (mark, error) {
-	own, agreed := time.Now(), t.Seat.AgreedTime()
+	own, agreed := time.Now(), t.atLeast()
 	durable, err := t.Seat.NextRound(ctx, t.primary)
-	by := t.Seat.AgreedTime()
-	behind := min(agreed.Sub(own), max(by.Sub(own)-2*time.Since(own), 0))
+	after, by := t.Seat.AgreedTime()
+	behind := min(agreed.Sub(own), max(after.Sub(own)-2*time.Since(own), 0))
 	return mark{end: durable, by: by, until: own.Round(0).Add(behind)}, err
 }
 
 // now is by this machine's clock, unless that is ahead of the others'. A head must claim no moment that is yet to come.
 func (a *Archive) now() time.Time {
-	own, agreed := time.Now(), a.Seat.AgreedTime()
+	own, agreed := time.Now(), a.atMost()
 	if own.After(agreed.Add(backup.Margin)) {
 		return agreed
 	}
 	return own
 }
+
+// atLeast is for dates that must not be too late, and atMost for those that must not be too early.
+func (a *Archive) atLeast() time.Time { least, _ := a.Seat.AgreedTime(); return least }
+func (a *Archive) atMost() time.Time  { _, most := a.Seat.AgreedTime(); return most }

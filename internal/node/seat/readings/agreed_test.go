@@ -13,8 +13,12 @@ func TestOneWrongClockDoesNotChangeTheAgreedTime(t *testing.T) {
 	} {
 		var in Instruments
 		in.NoteEcho(1, time.Millisecond, time.Now().Add(c.first).UnixMicro())
-		require.WithinDuration(t, time.Now().Add(max(c.first, 0)), in.Agreed(), time.Minute, "of two clocks, the later counts")
+		least, most := in.Agreed()
+		require.WithinDuration(t, time.Now().Add(min(c.first, 0)), least, time.Minute, "of two clocks, either may be right")
+		require.WithinDuration(t, time.Now().Add(max(c.first, 0)), most, time.Minute)
 		in.NoteEcho(2, time.Millisecond, time.Now().Add(c.second).UnixMicro())
-		require.WithinDuration(t, time.Now().Add(c.want), in.Agreed(), time.Minute)
+		least, most = in.Agreed()
+		require.Equal(t, least, most)
+		require.WithinDuration(t, time.Now().Add(c.want), most, time.Minute)
 	}
 }
