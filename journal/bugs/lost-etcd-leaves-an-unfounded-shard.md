@@ -8,6 +8,8 @@
 
 **Fix.** A head now counts only the shards whose joins its own has prepared, so restores work.
 A second `control shard add` signs the seats' files again. The control plane keeps those that etcd lacks, if shard 0 says that the shard has not joined. It drops the charters if it knows of an epoch of that shard.
-After a `reissue`, hosts get keys with no charter, so the command must come before that.
 
-**Test.** `TestAShardThatWasNeverFoundedBlocksNoRestore`. It lists a shard with no files, and doesn't empty etcd.
+**Still open.** After a `reissue`, hosts have keys with no charter and ask for no more, so the command must come before that. No data is at risk.
+A host would have to take a charter for a node that has already run, which is what rule 11 forbids for an emptied disk. That was not tried.
+
+**Tests.** `TestAShardThatWasNeverFoundedBlocksNoRestore`. It lists a shard with no files, and doesn't empty etcd. `TestAShardWhoseFilesWereLostIsFoundedAfterAReissue` is expected to fail.

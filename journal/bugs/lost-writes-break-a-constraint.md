@@ -15,9 +15,13 @@ A tester of the fix found that any table's check let the rest of its transaction
 
 **Not taken.** To run the check at once, since it locks the table on the sound shards too.
 
-**Still open.** Nothing is refused where no loss is known: after a vouch for a disk that was said to be current, or a restore of the whole cluster, whose [clocks](restore-depends-on-clocks.md) can break a constraint.
-Nor is it if the shard goes back to data from before its upgrade. `status` names the tables in all three cases.
+**A restore of the cluster** breaks none if the clocks are true: a transaction is dated after all that it has seen. If they [differ](restore-depends-on-clocks.md), it can have the insert without the delete.
+A commit that is dated before another shard's prepare of it proves that they did. If the plan reads such a pair, every restored shard refuses those tables until they are checked.
 
-**Cost.** After such a loss, each of those tables needs one statement before that shard serves it, even if nothing of it was lost. Until then, a search for rivals there, or a write that is let through, can cost a backend.
+**Still open.** With no such pair near the moment, as when no commit spans the two shards, the WAL is that of true clocks and another order. Only the rows can tell, and no process of a restore has all shards' rows.
+To refuse after every restore would stop sound ones that serve today. Routers could run the check unasked, but the first clients would wait for a scan of each table. That was not built.
+Nor is anything refused after a vouch for a disk that was said to be current, or in data from before a shard's upgrade. `status` names the tables in all three cases.
 
-**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch` and `TestARestoredShardAgreesWithTheOthers/constraints`.
+**Cost.** After such a loss, or a restore that shows a skew of even milliseconds, each of those tables needs one statement before that shard serves it, even if nothing of it was lost. Until then, a search for rivals there, or a write that is let through, can cost a backend.
+
+**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch`, `TestARestoredShardAgreesWithTheOthers/constraints` and `TestARestoreServesNoDuplicateThatClocksHaveLeft`, whose last part is expected to fail.

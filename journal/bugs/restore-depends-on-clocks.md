@@ -12,10 +12,19 @@ With any difference between clocks, it can also have the later of two separate t
 It was not acknowledged before that, so no restore to an earlier moment must have it. A head's own time is no longer that of a clock which is ahead.
 While the storage is away, the primary notes the durable position and the agreed time every 6 s, and later ends a chunk at each such mark. Replicas keep such marks too, since a primary with a wrong clock soon hands over: without them the tear still showed. So one wrong clock moves a date by seconds, which the mending covers.
 
-**A wrong first version** took the agreed time as it was. That counts the last round trip in, so after a pause of the machine it would have postdated commits by true clocks. It is now bounded by the round that follows.
+**A wrong first version** took the agreed time as it was. That counts the last round trip in, so after a pause of the machine it would have postdated commits by true clocks. It is now bounded by the round that follows. It also trusted [the faster of two clocks](replicas-clock-postdated-commits.md).
 
-**Still open.** Two wrong clocks in one shard, or one in an outage whose last primary was restarted or away meanwhile, since marks are kept only in memory. And the order of two separate transactions that are closer than the clocks' difference:
-either order leaves the same WAL, so no reader can tell. Each commit would have to carry a hybrid clock, which was not tried.
+**Still open.** Two wrong clocks in one shard, or one in an outage whose last primary was restarted or away meanwhile, since marks are kept only in memory. A seat that has heard only one peer corrects nothing.
+And the order of two separate transactions that are closer than the clocks' difference.
+
+**Why no fix is possible for that order.** Let A commit on one shard and B on another, through two routers, with no message between the two sides meanwhile. Say that A is dated just before the moment, and B just after it.
+
+1. If the clocks are true, the promise demands A without B.
+2. Now let B's clock be ahead, so that B was acknowledged before A began. Every process sees and stores the same as before. So the restore again has A without B, the later without the earlier.
+
+A hybrid clock changes neither history, since it travels only with messages. It would order one session's commits and those that read each other's rows, but not this pair.
+To rule the second history out, each commit must either hear from something that all shards share, or wait out the greatest skew before it is acknowledged. The first ends a shard's independence, and the second is 20 s.
+Two wrong clocks of three are the same case: they are what one wrong clock would show, with the true time elsewhere.
 
 **Cost.** An outage leaves up to 2,048 more chunks.
 

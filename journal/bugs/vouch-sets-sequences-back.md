@@ -10,9 +10,10 @@ refuses every draw until the owner has set them. `status` names them, with where
 **Rejected.** A leap: nothing that survives bounds the lost draws. Stopping them after every vouch: the usual one is for a rebooted seat whose disk is current, and is there to bring writes back.
 So a false word that a disk is current still sets them back, as it loses any other write.
 
-**Limits.** A sequence that cycles is not stopped, nor one that a prepared transaction has altered, whose lock would keep the shard from serving.
+**Still open.** A sequence that cycles is not stopped, so it repeats values before its turn. No position stops it, and to drop its `CYCLE` on one shard would make the catalogs differ.
+Nor is one that a prepared transaction has altered, whose lock would keep the shard from serving.
 A primary of an earlier release stops none.
 
 **Cost.** Inserts that draw on that shard fail until the operator acts, even if nothing was lost. Without a vouch, one look at the catalog when a primary begins.
 
-**Tests.** `TestNoKeyIsGivenAgainAfterAVouch`, which got a key from the old position without the fix, and `TestAVouchForARebootedSeatStopsNoSequence`.
+**Tests.** `TestNoKeyIsGivenAgainAfterAVouch`, which got a key from the old position without the fix, and `TestAVouchForARebootedSeatStopsNoSequence`. `TestNoValueOfACycleIsGivenAgainAfterAVouch` is expected to fail.

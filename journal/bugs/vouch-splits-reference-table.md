@@ -32,12 +32,15 @@ a rewrite of another table stored the stale price. No counter says which part of
 **A wrong guess.** This entry said that a failed statement's counters could get its backend's next one refused, so two readers took the test's unretried `BEGIN; UPDATE t` for a flake.
 But the reset that follows a failure runs the same check, and the node closes a backend whose reset fails. The developer sent that update straight after each of 200 failed statements, and none was refused.
 
-**Limits.** A lost cascade is not found: the manual says to look for it.
+**A lost cascade.** The operator mends a copy with no foreign key acting, so rows went on referring to one that was gone, as the manual warned. Before a shard ends the doubt, PostgreSQL now validates each key that refers to the copy.
+It does so as the child's owner, in a block that is rolled back. A first version missed rows under `FORCE ROW LEVEL SECURITY`.
 
-**Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.
+**Limits.** A key is passed over if that would run another owner's code in the reference table, or if the child's owner can't use its schema.
+
+**Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already, and on that shard all that refer to it.
 Until then, a failed read of a doubted copy costs a backend, and a statement whose tables the router doesn't list gets 0A000 in the place of an error of its rows or its code.
 So can a `ROLLBACK TO` that follows a refused read, and DDL that scans a doubted copy in a transaction that alters another table too. An update under such a deferrable key is refused even if it leaves the key alone.
 
 After a rollback to an earlier release, only the superuser can end the doubt.
 
-**Test.** `TestAShardServesNoCopyThatAVouchLeftBehind`.
+**Tests.** `TestAShardServesNoCopyThatAVouchLeftBehind` and `TestALostCascadeIsFoundBeforeTheCopyIsServed`.
