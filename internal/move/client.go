@@ -78,16 +78,22 @@ func (c *client) rows(ctx context.Context, sql string) (rows [][]string, _ error
 	return rows, result.Err
 }
 
-// value insists on a query that gives one.
-func (c *client) value(ctx context.Context, sql string) (value string, _ error) {
-	err := c.insist(ctx, func() error {
-		rows, err := c.rows(ctx, sql)
-		if len(rows) > 0 {
-			value = rows[0][0]
-		}
+// table insists on a query.
+func (c *client) table(ctx context.Context, sql string) (rows [][]string, _ error) {
+	err := c.insist(ctx, func() (err error) {
+		rows, err = c.rows(ctx, sql)
 		return err
 	})
-	return value, err
+	return rows, err
+}
+
+// value insists on a query that gives one.
+func (c *client) value(ctx context.Context, sql string) (string, error) {
+	rows, err := c.table(ctx, sql)
+	if len(rows) == 0 {
+		return "", err
+	}
+	return rows[0][0], err
 }
 
 // insist repeats work that is safe to repeat, each time in a new session.

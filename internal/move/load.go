@@ -22,7 +22,7 @@ import (
 // defaultBatchBytes is how much of a table one transaction loads.
 const defaultBatchBytes = 16 << 20
 
-// lastPatience is how long a load that is interrupted may take to settle its loans.
+// lastPatience is how long a load that is interrupted may take to settle its loans, and renew its marks.
 const lastPatience = 5 * time.Second
 
 // Key names the column by which a table is to be sharded. With no column, it is to be a reference table.
@@ -128,12 +128,14 @@ func (s *steps) takeAll(ctx context.Context) error {
 	stop := s.progress.report(s.Progress)
 	err := s.each(ctx, s.apply)
 	err = cmp.Or(s.finishBatches(), err, s.earlier.emptied()) // a batch's error is the earlier
-	if s.loans > 0 {
+	if err != nil || s.loans > 0 {
 		s.close() // its transaction may have failed
 		lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(lastPatience, cancel) })()
-		err = errors.Join(err, s.settle(lasting))
+		if err = errors.Join(err, s.settle(lasting)); err != nil {
+			_ = s.renewMarks(lasting) // the next run can do without
+		}
 	}
 	if stop(); err == nil || errors.Is(err, errEmptied) || errors.Is(err, errUncarried) || errors.Is(err, errOtherCollation) || errors.Is(err, errOtherDefaults) {
 		return err

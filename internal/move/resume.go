@@ -1,12 +1,10 @@
 package move
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,15 +31,33 @@ var ledgerSQL = fmt.Sprintf(`SELECT coalesce(pg_catalog.max(CASE WHEN number < 0
 // earlierLoad is what a load finds of one that stopped.
 type earlierLoad struct {
 	lastStep int
-	// table is the last one that was asked. skipped counts its steps, and missing is its error until one of their rows is found.
-	table   string
-	skipped int
-	missing error
-	// lost is the error of the first table before it of which none was found.
-	lost error
+	// losses are those of the tables that lack its rows.
+	losses []loss
 }
 
-func (e *earlierLoad) emptied() error { return cmp.Or(e.lost, e.missing) }
+type loss struct {
+	error
+	table *filling
+	// change is that of the mark which showed it.
+	change int
+	// word must be in the text of a statement that is to explain it.
+	word string
+}
+
+func (e *earlierLoad) emptied() error {
+	if len(e.losses) == 0 {
+		return nil
+	}
+	return e.losses[0].error
+}
+
+// excuse takes a step that may have changed rows, which no earlier mark allows for.
+func (e *earlierLoad) excuse(st *statement, step int) {
+	e.losses = slices.DeleteFunc(e.losses, func(l loss) bool {
+		l.table.checked = l.change >= step || !strings.Contains(strings.ToLower(st.sql), l.word)
+		return !l.table.checked
+	})
+}
 
 func (s *steps) openLedger(ctx context.Context) error {
 	return s.insist(ctx, func() error {
@@ -63,49 +79,54 @@ func (s *steps) openLedger(ctx context.Context) error {
 	})
 }
 
-// checkEarlier comes before each statement. It fails only once the skipped ones are over, since one of those may have emptied the table.
-func (s *steps) checkEarlier(ctx context.Context, st *statement) error {
+// beginFilling comes before each statement. It gives the table for which that lists rows, if it does.
+func (s *steps) beginFilling(ctx context.Context, st *statement, isNew bool) (*filling, error) {
+	t, err := s.fillingOf(ctx, st)
+	if t == nil {
+		return nil, err
+	}
+	t.steps++
+	t.deputed = t.deputed || s.worker != s.client
+	switch {
+	case isNew && t.steps == 1:
+		err = s.markAhead(ctx, t, st)
+	case !isNew && !t.checked:
+		err = s.checkEarlier(ctx, t, st)
+	}
+	return t, err
+}
+
+// checkEarlier takes any row if the table has no mark that is up to date.
+func (s *steps) checkEarlier(ctx context.Context, t *filling, st *statement) (err error) {
 	const undefinedTable = "42P01"
-	e, table := &s.earlier, st.filledTable()
-	switch {
-	case s.count >= e.lastStep:
-		return e.emptied()
-	case st.mayRemoveRows():
-		*e = earlierLoad{lastStep: e.lastStep}
-		return nil
-	case table == "":
-		return nil
-	case table != e.table:
-		*e = earlierLoad{lastStep: e.lastStep, lost: e.emptied(), table: table, missing: fmt.Errorf("line %d: %s\n  %w", st.line, st.title(), errEmptied)}
-	}
-	// Each question may read the whole table, so they get ever rarer.
-	if e.skipped++; e.lost != nil || e.missing == nil || bits.OnesCount(uint(e.skipped)) > 1 {
-		return nil
-	}
 	var found bool
-	err := s.worker.insist(ctx, func() (err error) {
-		found, err = s.hasSomeOf(ctx, st)
-		return err
-	})
-	switch {
-	case found || isUnreadable(err):
-		e.missing = nil
-	case pgsql.State(err) != undefinedTable:
-		return explain(st, err)
+	lost := loss{error: fmt.Errorf("line %d: %s\n  %w", st.line, st.title(), errEmptied), table: t, change: s.lastChange}
+	if t.checked = true; t.mark == nil || t.mark.change < s.lastChange {
+		found, err = s.worker.hasRow(ctx, t.entrance, "true")
+	} else {
+		lost.change = t.mark.change
+		if found, err = t.mark.holds(ctx, s.worker, t.entrance); err == nil {
+			lost.word = strings.ToLower(st.filledRelation().GetRelname())
+			lost.error = fmt.Errorf("%w\n  If you have only changed them, run DELETE FROM zoneproof_load.marks WHERE name = %s", lost.error, pgsql.Literal(t.name))
+		}
 	}
-	return nil
+	if err == nil && !found || pgsql.State(err) == undefinedTable {
+		s.earlier.losses = append(s.earlier.losses, lost)
+	}
+	return unlessRefused(err)
 }
 
 // filledTable is empty unless the statement lists rows for one.
-func (st *statement) filledTable() string {
-	var table *pg.RangeVar
+func (st *statement) filledTable() string { return quotedName(st.filledRelation()) }
+
+func (st *statement) filledRelation() (table *pg.RangeVar) {
 	switch insert := st.tree.GetInsertStmt(); {
 	case len(st.rows) > 0 && st.tree.GetCopyStmt().GetWhereClause() == nil:
 		table = st.tree.GetCopyStmt().GetRelation()
 	case len(insert.GetSelectStmt().GetSelectStmt().GetValuesLists()) > 0:
 		table = insert.GetRelation()
 	}
-	return quotedName(table)
+	return table
 }
 
 func quotedName(table *pg.RangeVar) string {

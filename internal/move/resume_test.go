@@ -1,14 +1,11 @@
 package move_test
 
 import (
-	"errors"
+	"strconv"
 	"strings"
-	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/terse"
 )
 
 func (s site) emptiedMeanwhile() {
@@ -16,12 +13,12 @@ func (s site) emptiedMeanwhile() {
 		copied   = "COPY public.orders (k) FROM stdin;\n1\n2\n\\.\n"
 		inserted = "INSERT INTO public.orders VALUES (1), (2);\n"
 		empty    = "COPY public.staged (k) FROM stdin;\n\\.\n"
-		staged   = "COPY public.staged (k) FROM stdin;\n1\n2\n\\.\nINSERT INTO public.orders TABLE public.staged;\nTRUNCATE public.staged;\n"
+		staged   = "COPY public.staged (k) FROM stdin;\n1\n2\n\\.\nINSERT INTO public.orders (k) TABLE public.staged;\nTRUNCATE public.staged;\n"
 		fails    = "INSERT INTO public.orders VALUES (1 / 0);\n"
 		mended   = "INSERT INTO public.orders VALUES (3);\n"
 		loaded   = "SELECT k::text FROM orders ORDER BY k"
 	)
-	s.shard("orders", "k int")
+	s.shard("orders", "k int, made timestamptz")
 	s.shard("staged", "k int")
 	for _, rows := range []string{copied, inserted} {
 		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
@@ -40,38 +37,69 @@ func (s site) emptiedMeanwhile() {
 		s.do("TRUNCATE orders")
 	}
 
-	// The text of these doesn't tell what they store.
-	refill := func(rows, stored string) {
-		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
-		s.do("TRUNCATE orders; INSERT INTO orders VALUES (8)")
-		require.ErrorContains(s, s.load(rows+mended+endOfDump), "they are gone", rows)
-		s.do("TRUNCATE orders; " + inserted)
-		require.NoError(s, s.load(rows+mended+endOfDump), rows)
-		require.Equal(s, stored, s.value(loaded))
-	}
-	refill(strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1), "1 2 3")
-	s.misleadingWitnesses(strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1), fails)
+	s.changedMeanwhile("text", copied, "1 2 3")
+	s.changedMeanwhile("CSV", strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1), "1 2 3")
 	s.do(`DROP TABLE orders; CREATE TABLE orders (k int PRIMARY KEY, made timestamptz DEFAULT now());
-		CREATE FUNCTION renumber() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.k := NEW.k + 10; RETURN NEW; END';
+		CREATE FUNCTION renumber() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.k := NEW.k % 10 + 10; RETURN NEW; END';
 		CREATE TRIGGER renumber BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION renumber()`)
-	refill(copied, "11 12 13")
+	s.changedMeanwhile("a trigger", copied, "11 12 13")
 }
 
-func (s site) misleadingWitnesses(rows, fails string) {
-	resumed := func(rows, seed, meanwhile string) error {
-		s.do("TRUNCATE orders; " + seed)
-		defer s.do("DROP SCHEMA IF EXISTS zoneproof_load CASCADE")
-		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
-		s.do(meanwhile)
-		return s.load(rows + endOfDump)
+// changedMeanwhile takes a statement that gives the table "orders" the keys 1 and 2, and what it has once 3 is added.
+func (s site) changedMeanwhile(kind, rows, whole string) {
+	const seed, stops, gone = "INSERT INTO orders VALUES (8);", "SELECT 1 / 0;" + endOfDump, "gone"
+	first, rest, _ := strings.Cut(whole, " ")
+	for _, c := range []struct{ before, script, meanwhile, want string }{
+		{meanwhile: "TRUNCATE orders; INSERT INTO orders VALUES (1), (2)", want: gone},
+		{meanwhile: "DELETE FROM orders; INSERT INTO orders VALUES (1), (8), (9)", want: gone},
+		{before: seed, meanwhile: "TRUNCATE orders;" + seed, want: gone},
+		{before: seed, meanwhile: "DELETE FROM orders; INSERT INTO orders VALUES (7), (8), (9)", want: gone},
+		{before: seed, meanwhile: "DELETE FROM orders WHERE k % 10 < 8", want: gone},
+		{script: "TRUNCATE public.orders;\n" + rows + "SELECT FROM public.orders;\n", meanwhile: "TRUNCATE orders;" + seed, want: gone},
+		{before: seed, meanwhile: "DELETE FROM orders WHERE k % 10 = 8", want: whole},
+		{meanwhile: "DELETE FROM orders WHERE k = " + first, want: rest},
+		{meanwhile: "VACUUM FULL orders", want: whole},
+		{meanwhile: "UPDATE orders SET made = made", want: whole},
+		{script: "UPDATE public.orders SET made = '2020-01-01';\n", want: whole},
+		{before: seed, script: "TRUNCATE public.orders;\n" + rows, want: whole},
+	} {
+		s.do("DELETE FROM orders", c.before)
+		require.ErrorContains(s, s.load(rows+c.script+stops), "division by zero")
+		s.do(c.meanwhile)
+		err := s.load(rows + c.script + "INSERT INTO public.orders VALUES (3);\n" + stops)
+		if c.want == gone {
+			assert.ErrorContains(s, err, "they are gone", "%s: %+v", kind, c)
+		} else if assert.ErrorContains(s, err, "division by zero", "%s: %+v", kind, c) {
+			assert.Equal(s, c.want, s.value("SELECT k::text FROM orders ORDER BY k"), "%s: %+v", kind, c)
+		}
+		s.do("DELETE FROM zoneproof_load.steps")
 	}
-	const entry, seed = "resumed-load-skips-truncated-rows", "INSERT INTO orders VALUES (8)"
-	reseeded := resumed(rows, seed, "TRUNCATE orders; "+seed)
-	s.Run("seeded again", func(t *testing.T) {
-		knownbug.Expect(t, entry, terse.Choose(reseeded == nil, errors.New("the load went on"), nil), "went on")
-	})
-	untouched := resumed(rows+rows+"TRUNCATE public.orders;\n"+strings.Replace(rows, "1\n2", "5\n6", 1), "", "SELECT")
-	s.Run("emptied by its own script", func(t *testing.T) { knownbug.Expect(t, entry, untouched, "they are gone") })
+}
+
+func (s site) resumedUnharmed() {
+	const fails, csv = "SELECT 1 / 0;", "COPY public.orders FROM stdin (FORMAT csv);\n"
+	var keys strings.Builder
+	for k := range 100 {
+		keys.WriteString(strconv.Itoa(k) + "\n")
+	}
+	many := keys.String()
+	s.do(`CREATE TABLE orders (k int); CREATE VIEW halves AS SELECT k, 1 / k AS half FROM orders;
+		CREATE SCHEMA other; CREATE TABLE other.orders (k int)`)
+	defer s.do("DROP SCHEMA other CASCADE")
+	for _, c := range []struct{ script, meanwhile, count string }{
+		{csv + many + "\\.\n", "DELETE FROM orders WHERE k < 50", "50"},
+		{csv + many + "\\.\n" + csv + many + "\\.\nTRUNCATE public.orders;\n" + csv + "500\n\\.\n", "", "1"},
+		{"INSERT INTO orders VALUES (1);\nINSERT INTO public.halves (k) VALUES (0 + 0);\n", "", "2"},
+		{"INSERT INTO orders VALUES (1);\nSET search_path = other;\nINSERT INTO orders VALUES (2), (3);\n", "", "1"},
+		{"INSERT INTO orders VALUES (1);\n", "DROP VIEW halves; ALTER TABLE orders ALTER k TYPE bigint", "1"},
+		{"INSERT INTO orders VALUES (1);\n", `UPDATE orders SET k = 2; DELETE FROM zoneproof_load.marks WHERE name = '"public"."orders"'`, "1"},
+	} {
+		s.do("DROP SCHEMA IF EXISTS zoneproof_load CASCADE; TRUNCATE orders")
+		assert.ErrorContains(s, s.load(c.script+fails+endOfDump), fails, c.script)
+		s.do(c.meanwhile)
+		assert.NoError(s, s.load(c.script+endOfDump), c.script)
+		assert.Equal(s, c.count, s.value("SELECT count(*)::text FROM orders"), c.script)
+	}
 }
 
 // A dump can't be changed before the line at which it stopped, so only a DELETE gets it past a constraint.

@@ -17,10 +17,8 @@ import (
 
 const (
 	// A statement's rows are known by so many of them, and each of those by its values up to a size.
-	samples           = 32
-	mostSampledBytes  = 256
-	invalidValueClass = "22"
-	undefinedColumn   = "42703"
+	samples          = 32
+	mostSampledBytes = 256
 )
 
 // anyTrigger is given, second, whether the dump rules one out.
@@ -34,33 +32,11 @@ const tellingSQL = `
 		THEN pg_catalog.format_type(atttypid, atttypmod) END
 	FROM pg_catalog.pg_attribute WHERE attrelid = pg_catalog.to_regclass(%[1]s) AND attnum > 0 AND NOT attisdropped ORDER BY attnum`
 
-// hasSomeOf reports whether a table has one of the rows that a statement lists for it, going by a sample.
-func (s *steps) hasSomeOf(ctx context.Context, st *statement) (bool, error) {
-	entrance, condition, err := s.listedRows(ctx, st)
-	if err == nil && condition == "" {
-		condition, err = s.value(ctx, "SELECT condition FROM zoneproof_load.witnesses WHERE name = "+pgsql.Literal(st.filledTable()))
-	}
+// listedRows gives a condition for a sample of a statement's rows. That is empty if their text doesn't tell what they store.
+func (s *steps) listedRows(ctx context.Context, t *filling, st *statement) (string, error) {
+	columns, err := s.worker.table(ctx, fmt.Sprintf(tellingSQL, pgsql.Literal(t.name), s.bare && !s.triggered))
 	if err != nil {
-		return false, err
-	}
-	query := "SELECT 1 FROM " + entrance
-	found, err := s.worker.rows(ctx, query+" WHERE "+cmp.Or(condition, "true")+" LIMIT 1")
-	if code := pgsql.State(err); code == undefinedColumn || strings.HasPrefix(code, invalidValueClass) { // an INSERT may have rounded it
-		found, err = s.worker.rows(ctx, query+" LIMIT 1")
-	}
-	return len(found) > 0, err
-}
-
-// listedRows gives the table to search, and a condition for a sample of a statement's rows. That is empty if their text doesn't tell.
-func (s *steps) listedRows(ctx context.Context, st *statement) (table, condition string, _ error) {
-	name := pgsql.Literal(st.filledTable())
-	columns, err := s.worker.rows(ctx, fmt.Sprintf(tellingSQL, name, s.bare && !s.triggered))
-	if err != nil {
-		return "", "", err
-	}
-	entrance, err := s.worker.rows(ctx, "SELECT "+fmt.Sprintf(entranceSQL, "pg_catalog.to_regclass("+name+")"))
-	if err != nil {
-		return "", "", err
+		return "", err
 	}
 	names, rows := st.sample()
 	types, all := map[string]string{}, make([]string, len(columns))
@@ -82,7 +58,7 @@ func (s *steps) listedRows(ctx context.Context, st *statement) (table, condition
 	if slices.Contains(conditions, "true") {
 		conditions = nil
 	}
-	return cmp.Or(entrance[0][0], st.filledTable()), strings.Join(conditions, " OR "), nil
+	return strings.Join(conditions, nextSample), nil
 }
 
 // isPlain is true of a short text that means the same in any encoding, and has no escape.

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,8 +28,9 @@ const (
 		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL);
 		CREATE TABLE IF NOT EXISTS zoneproof_load.salt (one boolean PRIMARY KEY, salt text NOT NULL);
 		CREATE TABLE IF NOT EXISTS zoneproof_load.loans (number bigint PRIMARY KEY, undo text NOT NULL);
-		CREATE TABLE IF NOT EXISTS zoneproof_load.witnesses (name text PRIMARY KEY, condition text NOT NULL);
-		ALTER TABLE zoneproof_load.witnesses ENABLE ROW LEVEL SECURITY;
+		CREATE TABLE IF NOT EXISTS zoneproof_load.marks (
+			name text PRIMARY KEY, change bigint, before bigint, "rows" bigint, own boolean, versions text, "values" text, file text, types text);
+		ALTER TABLE zoneproof_load.marks ENABLE ROW LEVEL SECURITY;
 		ALTER TABLE zoneproof_load.salt ENABLE ROW LEVEL SECURITY; ALTER TABLE zoneproof_load.loans ENABLE ROW LEVEL SECURITY; END $$` // whatever the default privileges
 	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
 	// FirstDDL does nothing. A transaction's first DDL runs on shard 0 before the others, and any later on all at once.
@@ -66,8 +68,11 @@ type steps struct {
 	sharded bool
 	// entrances has what entranceSQL gave for each table that has had rows.
 	entrances map[string]string
-	// filled counts each table's steps.
-	filled map[string]uint
+	// filled has the tables that have had rows, by their whole names, and named by the names that the dump now gives them.
+	filled, named map[string]*filling
+	// lastChange is the number of the last step that may have changed rows, and renewing the time that marks have taken after such steps.
+	lastChange int
+	renewing   time.Duration
 	// spare has a place for each copier, which holds its session once it has one.
 	spare   chan *client
 	copying *errgroup.Group
@@ -81,7 +86,7 @@ type steps struct {
 func newSteps(w *loader) *steps {
 	s := &steps{
 		loader: w, owners: newOwnership(w.config.User), worker: w.client, deputies: map[string]*deputy{},
-		entrances: map[string]string{}, filled: map[string]uint{}, spare: make(chan *client, copiers),
+		entrances: map[string]string{}, filled: map[string]*filling{}, named: map[string]*filling{}, spare: make(chan *client, copiers),
 	}
 	for range copiers {
 		s.spare <- nil
@@ -90,14 +95,6 @@ func newSteps(w *loader) *steps {
 }
 
 func (s *steps) apply(ctx context.Context, st *statement) error {
-	if err := s.start(ctx, st); err != nil {
-		return err
-	}
-	return s.witness(ctx, st)
-}
-
-// start also ends a statement, unless it is a batch of rows that others may overlap.
-func (s *steps) start(ctx context.Context, st *statement) error {
 	if st.rows != nil {
 		sql, err := s.enter(ctx, st)
 		if err != nil {
@@ -108,9 +105,29 @@ func (s *steps) start(ctx context.Context, st *statement) error {
 	if err := s.assign(ctx, st); err != nil {
 		return cmp.Or(s.finishBatches(), explain(st, err))
 	}
-	if err := s.checkEarlier(ctx, st); err != nil {
+	isNew := s.count >= s.earlier.lastStep
+	if err := s.earlier.emptied(); isNew && err != nil { // no sooner, since a skipped step may have emptied the table
 		return err
 	}
+	t, err := s.beginFilling(ctx, st, isNew)
+	if err != nil {
+		return explain(st, err)
+	}
+	if err := s.start(ctx, st); err != nil {
+		return err
+	}
+	switch {
+	case st.mayChangeRows():
+		s.earlier.excuse(st, s.count)
+		err = s.noteChange(ctx)
+	case t != nil && isNew:
+		err = s.markFilled(ctx, t, st)
+	}
+	return cmp.Or(s.failure, explain(st, err))
+}
+
+// start also ends a statement, unless it is a batch of rows that others may overlap.
+func (s *steps) start(ctx context.Context, st *statement) error {
 	if st.rows != nil {
 		if may, err := s.mayOverlap(ctx, st); err != nil {
 			return explain(st, err)
