@@ -62,7 +62,7 @@ func (p *plan) add(d move.Definition) {
 	switch about := d.Tree.GetCommentStmt().GetObjtype(); {
 	case change.GetSubtype() == pg.AlterTableType_AT_ReplicaIdentity: // a cluster has its own
 	case trigger.GetTrigname() == ownName || change.GetName() == ownName:
-	case d.Tree.GetCreateEventTrigStmt().GetTrigname() == ownName || d.Tree.GetAlterEventTrigStmt().GetTrigname() == ownName:
+	case slices.Contains([]string{ownName, ownName + "_drops"}, d.Tree.GetCreateEventTrigStmt().GetTrigname()+d.Tree.GetAlterEventTrigStmt().GetTrigname()):
 	case d.Tree.GetVariableSetStmt() != nil || d.Tree.GetSelectStmt() != nil:
 		p.Settings = append(p.Settings, d.SQL)
 	case change.GetSubtype() == pg.AlterTableType_AT_ForceRowSecurity:

@@ -44,6 +44,16 @@ const (
 		CREATE EVENT TRIGGER zoneproof_follow ON ddl_command_end WHEN tag IN ('ALTER TABLE', 'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO')
 		EXECUTE FUNCTION zoneproof_follow.ddl_shutter();
 		ALTER EVENT TRIGGER zoneproof_follow ENABLE ALWAYS`
+	// dropShutterSQL keeps a table from losing a partition's rows. It is given parentsSQL's result, since the catalog no longer has that when it fires.
+	dropShutterSQL = `CREATE OR REPLACE FUNCTION zoneproof_follow.drop_shutter() RETURNS event_trigger
+		LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+			PERFORM zoneproof_follow.admits() FROM pg_event_trigger_dropped_objects() JOIN pg_class parent ON parent.oid = (%s::jsonb ->> objid::text)::oid
+			WHERE object_type = 'table' LIMIT 1;
+		END $$;
+		DROP EVENT TRIGGER IF EXISTS zoneproof_follow_drops;
+		CREATE EVENT TRIGGER zoneproof_follow_drops ON sql_drop EXECUTE FUNCTION zoneproof_follow.drop_shutter();
+		ALTER EVENT TRIGGER zoneproof_follow_drops ENABLE ALWAYS`
+	parentsSQL       = "SELECT coalesce(json_object_agg(inhrelid, inhparent), '{}')::text FROM pg_inherits JOIN " + relations + " ON oid = inhrelid WHERE relkind IN ('r', 'p')"
 	hasDDLShutterSQL = "SELECT evtname FROM pg_event_trigger WHERE evtname = 'zoneproof_follow'"
 
 	// Each of these gives a transaction for each table. Its first lock holds up no writer, and ends an autovacuum.
@@ -71,13 +81,21 @@ func (a *attempt) addShutters(ctx context.Context) error {
 	if err := a.alterEach(ctx, missingShutters); err != nil {
 		return err
 	}
-	if has, err := a.source.text(ctx, hasDDLShutterSQL); has != "" || err != nil {
+	parents, err := a.source.text(ctx, parentsSQL)
+	if err != nil {
 		return err
 	}
-	if err := a.source.exec(ctx, ddlShutterSQL); pgsql.State(err) != noPrivilege {
-		return err
+	has, err := a.source.text(ctx, hasDDLShutterSQL)
+	if err == nil && has == "" {
+		err = a.source.exec(ctx, ddlShutterSQL)
 	}
-	return nil
+	if err == nil {
+		err = a.source.exec(ctx, fmt.Sprintf(dropShutterSQL, pgsql.Literal(parents)))
+	}
+	if pgsql.State(err) == noPrivilege {
+		return nil
+	}
+	return err
 }
 
 func (a *attempt) removeShutters(ctx context.Context) error {

@@ -65,6 +65,8 @@ func disableTriggers(t *testing.T, role string) {
 		assert.Equal(t, readOnly, refusal(t, source, disable+sql), sql)
 	}
 	assert.NotEmpty(t, refusal(t, source, attach))
+	assert.NotEmpty(t, refusal(t, source, "SET ROLE shop; DROP TABLE day1"))
+	assert.Empty(t, refusal(t, source, "BEGIN; DROP TABLE days CASCADE; ROLLBACK"), "a whole table may be dropped")
 	t.Run("a superuser's delete", func(t *testing.T) {
 		state := refusal(t, source, "ALTER TABLE bills DISABLE TRIGGER ALL; DELETE FROM bills")
 		if role == "shop" {
