@@ -46,6 +46,8 @@ type dumper struct {
 	path    Path
 	// bodies has the rows of bodiesSQL.
 	bodies [][]string
+	// constants has the stored text of each constant of XML, or nothing if two that differ are printed alike.
+	constants map[printedConstant]string
 	// values sets the sequences.
 	values bytes.Buffer
 	// facts and stamps are those of factsSQL and stampsSQL when the dump began.
@@ -120,7 +122,7 @@ func (w *dumper) begin(ctx context.Context) error {
 	w.tail.Reset()
 	w.start.Reset()
 	w.defined.Reset()
-	err = w.writeTo(ctx, &w.head, w.listTables, w.listBodies, w.listSequences, w.listOwners,
+	err = w.writeTo(ctx, &w.head, w.listTables, w.listBodies, w.listConstants, w.listSequences, w.listOwners,
 		w.createRoles, w.section("pre-data"), w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
 		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver)

@@ -2,23 +2,10 @@ package move
 
 import (
 	"context"
-	"fmt"
 	"slices"
 )
 
 // The text that pg_dump writes doesn't hold all that a schema means.
-
-// XMLConstantsSQL describes each definition with a constant of type xml that has a declaration, which its text may leave out.
-const XMLConstantsSQL = `
-	SELECT format('the %s %s has an XML declaration', type, identity) FROM (
-		SELECT tableoid, oid, adbin::text FROM pg_catalog.pg_attrdef
-		UNION ALL SELECT tableoid, oid, conbin::text FROM pg_catalog.pg_constraint
-		UNION ALL SELECT tableoid, oid, concat(polqual, polwithcheck) FROM pg_catalog.pg_policy
-		UNION ALL SELECT tableoid, oid, ev_action::text FROM pg_catalog.pg_rewrite
-		UNION ALL SELECT tableoid, oid, tgqual::text FROM pg_catalog.pg_trigger
-		UNION ALL SELECT tableoid, oid, concat(proargdefaults, prosqlbody) FROM pg_catalog.pg_proc
-		UNION ALL SELECT tableoid, oid, typdefaultbin::text FROM pg_catalog.pg_type) AS stored (catalog, id, tree), pg_identify_object(catalog, id, 0)
-	WHERE id >= 16384 AND tree COLLATE "C" ~ ':consttype 14[23] [^]}]* 60 63 120 109 108 '`
 
 // droppedDefaultsSQL undoes that a new domain takes its base's default.
 const droppedDefaultsSQL = `SELECT format('ALTER DOMAIN %s DROP DEFAULT;', t.oid::regtype) FROM pg_type t JOIN pg_type base ON base.oid = t.typbasetype
@@ -29,13 +16,6 @@ func (w *dumper) keepDefaults(ctx context.Context) error {
 	statements, err := w.rows(ctx, droppedDefaultsSQL)
 	for _, statement := range statements {
 		w.write(statement[0])
-	}
-	if err != nil {
-		return err
-	}
-	constants, err := w.rows(ctx, XMLConstantsSQL)
-	for _, constant := range constants {
-		fmt.Fprintf(w.Progress, "%s, which a dump may lose. Write that constant as '...'::text::xml\n", constant[0])
 	}
 	return err
 }

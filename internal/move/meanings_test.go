@@ -22,16 +22,31 @@ func TestADumpKeepsWhatItsTextLeavesOut(t *testing.T) {
 		ALTER TABLE orders ADD CONSTRAINT spares FOREIGN KEY (k, cart) REFERENCES carts ON DELETE SET NULL (cart);
 		ALTER TABLE orders ADD CONSTRAINT removes FOREIGN KEY (k, cart) REFERENCES carts ON DELETE CASCADE; COMMENT ON CONSTRAINT removes ON orders IS 'late';
 		CREATE DOMAIN seven int DEFAULT 7; CREATE DOMAIN blank seven; ALTER DOMAIN blank DROP DEFAULT; CREATE DOMAIN blanker blank;
-		CREATE TABLE notes (a blank, b blanker, x xml DEFAULT '<?xml version="1.0"?><a/>')`,
+		CREATE DOMAIN "Form (1)" xml DEFAULT '<?xml version="1.0"?><é b=''\''/>' CHECK (VALUE::text <> '<?xml version="1.0"?><no/>'::xml::text);
+		CREATE TABLE notes (a blank, b blanker, x xml DEFAULT '<?xml version="1.0"?><a/>', plain xml DEFAULT '<a/>', form "Form (1)",
+			CHECK (x::text <> E'\n<a/>'::xml::text), many xml[] DEFAULT '{"<?xml version=''1.0''?><a/>"}');
+		CREATE TABLE heirs () INHERITS (notes); ALTER TABLE heirs ALTER plain SET DEFAULT '<?xml version="1.0"?><a/>';
+		CREATE FUNCTION pair(a xml DEFAULT '<?xml version="1.0"?><f/>') RETURNS text RETURN a::text || '<?xml version="1.0"?><g/>'::xml::text;
+		CREATE VIEW forms AS SELECT '<?xml version="1.0"?><v/>'::xml AS v;
+		CREATE VIEW twins AS SELECT '<?xml version="1.0"?><t/>'::xml AS declared, '<t/>'::xml AS plain`,
 		"INSERT INTO carts VALUES (1, 1); INSERT INTO orders VALUES (1, 1)")
+	constants := func() string {
+		s.do("DELETE FROM notes; INSERT INTO notes DEFAULT VALUES; INSERT INTO heirs DEFAULT VALUES")
+		return s.value("SELECT concat_ws(' ', x::text, notes.plain::text, form::text, pair(), v::text, twins.plain::text) FROM notes, forms, twins")
+	}
+	before := constants()
 	var said strings.Builder
 	s.restore(false, func(line string) { said.WriteString(line) })
-	s.do("DELETE FROM carts WHERE k = 1", "INSERT INTO notes DEFAULT VALUES")
+	s.do("DELETE FROM carts WHERE k = 1")
 	assert.Equal(s, "1", s.value("SELECT k::text FROM orders"))
-	assert.Equal(s, "2", s.value("SELECT num_nulls(a, b)::text FROM notes"))
-	assert.Contains(s, said.String(), "for public.notes.x has an XML declaration")
-	s.Run("an XML constant", func(t *testing.T) {
-		lost := s.value("SELECT x::text FROM notes") == "<a/>"
-		knownbug.Expect(t, "load-changes-defaults", terse.Choose(lost, errors.New("its declaration is gone"), nil), "is gone")
-	})
+	assert.Equal(s, before, constants())
+	assert.Equal(s, "2", s.value("SELECT num_nulls(a, b)::text FROM ONLY notes"))
+	s.do("INSERT INTO notes (x, form) VALUES ('<a/>', '<no/>')") // which the checks would refuse
+	for object, query := range map[string]string{"notes": "SELECT many[1]::text FROM heirs", "twins": "SELECT declared::text FROM twins"} {
+		assert.Contains(s, said.String(), "public."+object+" has an XML declaration")
+		s.Run("the constant of "+object, func(t *testing.T) {
+			lost := !strings.HasPrefix(s.value(query), "<?xml")
+			knownbug.Expect(t, "load-changes-defaults", terse.Choose(lost, errors.New("its declaration is gone"), nil), "is gone")
+		})
+	}
 }

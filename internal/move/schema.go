@@ -60,6 +60,7 @@ func (w *dumper) define(st *statement) error {
 			return fmt.Errorf("taking the cluster's own parts out of a statement has left half of one: %s", plain)
 		}
 	}
+	st = w.withWholeConstants(st)
 	w.defined.WriteString(st.sql)
 	w.handOverEarly(st)
 	sql := w.withRightBody(w.handover.take(st))
