@@ -24,7 +24,7 @@ const (
 	// deputysFirstDDL does as little as FirstDDL.
 	deputysFirstDDL = "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC"
 
-	deputyAdvice = "A load works on another role's objects with that role's rights alone, and may not have come to the dump's grants yet. " +
+	deputyAdvice = "A load works on another role's objects with that role's rights alone, and with none to another's table that has row security. " +
 		"If you trust every role's code with your own rights, add --accept-code."
 )
 
@@ -192,7 +192,7 @@ func (s *steps) lendTables(ctx context.Context, st *statement, tables []relation
 		err = s.depute(ctx, st, nil)
 	}
 	if err == nil {
-		err = s.lendSchemas(ctx, slices.DeleteFunc(s.owners.ownersOf(st.referred()), func(owner string) bool { return owner == "" }))
+		err = s.lendSchemas(ctx, passingRole(), listed(slices.DeleteFunc(s.owners.ownersOf(st.referred()), func(owner string) bool { return owner == "" }), quote))
 	}
 	if err != nil {
 		return err
@@ -204,15 +204,17 @@ func (s *steps) lendTables(ctx context.Context, st *statement, tables []relation
 	return s.lend(ctx, sql.String(), "REASSIGN OWNED BY "+s.worker.config.User+" TO "+owner)
 }
 
-// lendSchemas lets the owners of referred tables name a key's operators. It takes a role of its own, so that they keep what they had.
-func (s *steps) lendSchemas(ctx context.Context, owners []string) error {
+// lendSchemas lets some owners name what is in the dump's schemas, such as a key's operators. It makes a role for that, so that they keep what they had.
+func (s *steps) lendSchemas(ctx context.Context, role, owners string) error {
 	schemas, err := s.value(ctx, fmt.Sprintf(lentSchemasSQL, listed(s.owners.schemas, pgsql.Literal)))
-	if schemas == "" {
+	if err != nil {
 		return err
 	}
-	role := passingRole()
-	return s.lend(ctx, fmt.Sprintf("CREATE ROLE %[1]s; GRANT USAGE ON SCHEMA %[2]s TO %[1]s; GRANT %[1]s TO CURRENT_USER, %[3]s WITH INHERIT true",
-		role, schemas, listed(owners, quote)), dismissal(role))
+	sql := fmt.Sprintf("CREATE ROLE %[1]s; GRANT %[1]s TO CURRENT_USER, %[2]s WITH INHERIT true;", role, owners)
+	if schemas != "" {
+		sql += "GRANT USAGE ON SCHEMA " + schemas + " TO " + role
+	}
+	return s.lend(ctx, sql, dismissal(role))
 }
 
 func passingRole() string { return deputyPrefix + strings.ToLower(rand.Text()) }

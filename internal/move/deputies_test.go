@@ -57,6 +57,58 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 		earlier := strings.ReplaceAll(own, "-- zoneproof: ALTER", "-- ALTER") // as releases up to 0.3.0 wrote it
 		knownbug.Expect(t, "load-runs-other-roles-code", load(earlier).Run(t.Context()), "the lodger's code has got")
 	})
+	t.Run("a table that was there before", func(t *testing.T) {
+		empty()
+		psql(t, url, `GRANT lodger, "Next door" TO CURRENT_USER;`+testdata(t, "lodgers.sql"))
+		knownbug.Expect(t, "load-runs-other-roles-code", load("INSERT INTO lodger.shelves VALUES (2);"+endOfDump).Run(t.Context()), "the lodger's code has got")
+	})
+	t.Run("a partition of another role's table", func(t *testing.T) {
+		const mixed = `CREATE TABLE next.flats (k int) PARTITION BY HASH (k);
+			ALTER TABLE next.flats OWNER TO "Next door";
+			CREATE TABLE lodger.flat (k int CHECK (k > lodger.pry()));
+			ALTER TABLE lodger.flat OWNER TO lodger;
+			ALTER TABLE ONLY next.flats ATTACH PARTITION lodger.flat FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+			COPY lodger.flat (k) FROM stdin;` + "\n1\n\\.\n"
+		psql(t, url, "DROP SCHEMA zoneproof_load CASCADE")
+		knownbug.Expect(t, "load-runs-other-roles-code", load(mixed+endOfDump).Run(t.Context()), "the lodger's code has got diary")
+	})
+}
+
+// pg_dump grants last, and enables row security after the rows.
+func (s site) codeThatNeedsLateGrants() {
+	const script = `CREATE ROLE fitter; CREATE ROLE trade ROLE fitter; GRANT fitter TO CURRENT_USER; GRANT ALL ON SCHEMA public TO fitter;
+		CREATE TABLE a_rates (most int, secret int); INSERT INTO a_rates VALUES (9, 0); GRANT SELECT (most) ON a_rates TO trade;
+		CREATE TABLE a_taxes AS SELECT 2 AS tax; GRANT SELECT ON a_taxes TO PUBLIC;
+		CREATE TABLE a_wages AS SELECT 1 AS wage; GRANT SELECT ON a_wages TO PUBLIC;
+		ALTER TABLE a_wages ENABLE ROW LEVEL SECURITY; CREATE POLICY low ON a_wages USING (wage < 5);
+		CREATE FUNCTION least_rate() RETURNS int SECURITY DEFINER RETURN 1;
+		CREATE FUNCTION unlock() RETURNS int SECURITY DEFINER RETURN 1; REVOKE ALL ON FUNCTION unlock FROM PUBLIC;
+		CREATE FUNCTION pries() RETURNS bool RETURN current_user <> 'app' AND (has_column_privilege('public.a_rates', 'secret', 'SELECT')
+			OR has_function_privilege('public.unlock()', 'EXECUTE') OR has_table_privilege('public.a_wages', 'SELECT'));
+		CREATE FUNCTION fair(rate int) RETURNS bool RETURN rate BETWEEN least_rate() AND (SELECT most FROM a_rates) AND NOT pries();
+		CREATE FUNCTION tax() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT tax FROM public.a_taxes); END';
+		CREATE TABLE jobs (rate int CHECK (fair(rate))); INSERT INTO jobs VALUES (5); ALTER TABLE jobs OWNER TO fitter;
+		CREATE TABLE sums (net int, gross int GENERATED ALWAYS AS (net + tax()) STORED); INSERT INTO sums VALUES (5); ALTER TABLE sums OWNER TO fitter;
+		CREATE INDEX ON sums ((net * tax())); CREATE TABLE unused (k int);`
+	const rights = `SELECT concat(relname, coalesce(relacl, acldefault('r', relowner))) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'r'
+		UNION ALL SELECT concat(attname, attacl) FROM pg_attribute WHERE attrelid = 'a_rates'::regclass
+		UNION ALL SELECT concat(proname, coalesce(proacl, acldefault('f', proowner)) @> '=X/app'::aclitem) FROM pg_proc WHERE pronamespace = 'public'::regnamespace`
+	stock := single(s.T, "CREATE ROLE app SUPERUSER; SET ROLE app;"+script)
+	s.do("CREATE ROLE fitter; CREATE ROLE trade ROLE fitter; GRANT fitter TO CURRENT_USER; GRANT ALL ON SCHEMA public TO fitter")
+	defer s.do("DROP SCHEMA IF EXISTS public, zoneproof_load CASCADE; DROP ROLE fitter, trade")
+	require.NoError(s, s.load(run(s.T, "", "pg_dump", stock)))
+	require.Equal(s, "5 7", s.value("SELECT concat(rate, ' ', gross) FROM jobs, sums"))
+	require.ElementsMatch(s, texts(s.T, open(s.T, stock), rights), texts(s.T, s.conn, rights))
+	require.Empty(s, s.value("SELECT rolname::text FROM pg_roles WHERE rolname ~ '^zoneproof_load'"))
+
+	s.Run("under row security", func(t *testing.T) {
+		const paid = `CREATE FUNCTION public.paid(int) RETURNS bool RETURN $1 IN (SELECT wage FROM public.a_wages);
+			CREATE TABLE public.slips (wage int CHECK (public.paid(wage)));
+			ALTER TABLE public.slips OWNER TO fitter;
+			SET row_security = off;
+			INSERT INTO public.slips VALUES (1);`
+		knownbug.Expect(t, "load-runs-other-roles-code", s.load(paid+endOfDump), "--accept-code")
+	})
 }
 
 func (s site) codeThatNeedsGrants() {

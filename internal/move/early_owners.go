@@ -20,7 +20,9 @@ const earlyOwners = usersRoles + `,
 const earlyOwnersSQL = earlyOwners + ` SELECT pg_get_userbyid(id), schemas FROM owners ORDER BY 1`
 
 // lentSQL lists what each may read or call of others'. Row security is not yet enabled when the rows come, so it leaves out what that guards.
-const lentSQL = earlyOwners + `,
+// It takes conditions for the tables and for the routines.
+func lentSQL(tables, routines string) string {
+	return earlyOwners + `,
 	spaces AS (SELECT oid FROM pg_namespace WHERE nspname NOT IN ('zoneproof', 'zoneproof_load')),
 	rights (id, classid, objid, kind, name) AS (
 		SELECT id, c.tableoid, c.oid, 'SELECT ' || CASE WHEN has_table_privilege(id, c.oid, 'SELECT') THEN '' ELSE (
@@ -29,12 +31,13 @@ const lentSQL = earlyOwners + `,
 		FROM owners, pg_class c
 		WHERE c.oid >= 16384 AND relowner <> id AND relnamespace IN (TABLE spaces) AND has_schema_privilege(id, relnamespace, 'USAGE')
 			AND NOT relrowsecurity AND (relkind IN ('r', 'p') OR relkind = 'v' AND NOT EXISTS (SELECT FROM pg_class WHERE relforcerowsecurity))
-			AND (c.oid, id) NOT IN (` + keepers + `)
+			AND (c.oid, id) NOT IN (` + keepers + `) AND ` + tables + `
 		UNION ALL SELECT id, p.tableoid, p.oid, 'EXECUTE ON ROUTINE', p.oid::regprocedure::text FROM owners, pg_proc p
 		WHERE p.oid >= 16384 AND prosecdef AND proowner <> id AND pronamespace IN (TABLE spaces) AND has_schema_privilege(id, pronamespace, 'USAGE')
-			AND has_function_privilege(id, p.oid, 'EXECUTE'))
+			AND has_function_privilege(id, p.oid, 'EXECUTE') AND ` + routines + `)
 	SELECT id::regrole::text, kind || ' ' || string_agg(name, ', ' ORDER BY name) FROM rights
 	WHERE kind IS NOT NULL AND (classid, objid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e') GROUP BY id, kind ORDER BY 1, 2`
+}
 
 // keepers pairs the descendants of a user's table, and their sequences, with its owner. That keeps them until the end, since shard_table needs one.
 const keepers = `
@@ -83,7 +86,7 @@ func (w *dumper) listOwners(ctx context.Context) error {
 	for _, row := range kept {
 		e.keepers[relation{row[0], row[1]}] = row[2]
 	}
-	e.lent, err = w.rows(ctx, lentSQL)
+	e.lent, err = w.rows(ctx, lentSQL("true", "true"))
 	return err
 }
 

@@ -43,6 +43,7 @@ func TestHardCases(t *testing.T) {
 		{"a value that numbers a table", site.numberedTable},
 		{"privileges that were passed on", site.passedOnGrants},
 		{"another role's code that needs its grants", site.codeThatNeedsGrants},
+		{"another role's code that needs grants which come last", site.codeThatNeedsLateGrants},
 		{"a table that a function truncates meanwhile", site.lateTruncation},
 		{"a large reference table", site.largeReferenceTable},
 		{"a row past a message's limit", site.largeRow},

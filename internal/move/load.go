@@ -95,6 +95,7 @@ type loader struct {
 	Load
 	*client
 	progress *progress
+	upcoming *upcoming
 	// order is the cluster's collation.
 	order collation.Collation
 }
@@ -181,17 +182,15 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 			return wanted.Err() == nil
 		})
 	})
+	w.upcoming = &upcoming{read: statements, ended: reading.Wait}
+	defer w.upcoming.close()
 	for {
-		select {
-		case st, more := <-statements:
-			if !more {
-				return errors.Join(reading.Wait(), ctx.Err())
-			}
-			if err := visit(ctx, st); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+		st, err := w.upcoming.next(ctx)
+		if st == nil || err != nil {
+			return err
+		}
+		if err := visit(ctx, st); err != nil {
+			return err
 		}
 	}
 }

@@ -46,12 +46,7 @@ func (s *steps) settle(ctx context.Context) error {
 		if err := s.exec(ctx, "BEGIN"); err != nil {
 			return err
 		}
-		loans, err := s.rows(ctx, "DELETE FROM zoneproof_load.loans RETURNING pg_catalog.lpad(number::text, 20), undo")
-		slices.SortFunc(loans, func(a, b []string) int { return strings.Compare(b[0], a[0]) })
-		for i := 0; i < len(loans) && err == nil; i++ {
-			err = s.exec(ctx, loans[i][1])
-		}
-		if err != nil {
+		if err := s.undoLoans(ctx); err != nil {
 			return err
 		}
 		return s.exec(ctx, "COMMIT")
@@ -62,6 +57,16 @@ func (s *steps) settle(ctx context.Context) error {
 	s.loans, s.withheld = 0, false
 	clear(s.deputies)
 	return nil
+}
+
+// undoLoans needs a transaction.
+func (s *steps) undoLoans(ctx context.Context) error {
+	loans, err := s.rows(ctx, "DELETE FROM zoneproof_load.loans RETURNING pg_catalog.lpad(number::text, 20), undo")
+	slices.SortFunc(loans, func(a, b []string) int { return strings.Compare(b[0], a[0]) })
+	for i := 0; i < len(loans) && err == nil; i++ {
+		err = s.exec(ctx, loans[i][1])
+	}
+	return err
 }
 
 // straysSQL lists the loader's passing roles, but for one that still has a table.

@@ -226,15 +226,28 @@ func (s *steps) finishBatches() error {
 }
 
 func (s *steps) take(ctx context.Context, c *client, st *statement, number int, awaitTurn func() error) error {
-	err := c.commit(ctx, st, number, awaitTurn)
-	if st.rows != nil && (pgsql.State(err) == notSupported || errors.Is(err, errInParts)) {
-		err = c.loadInParts(ctx, st, number, awaitTurn, err)
+	err := c.commitWhole(ctx, st, number, awaitTurn)
+	if st.loader != "" && c == s.worker && pgsql.State(err) == noPrivilege { // a copier's rows run no code
+		if lent, failure := s.lendLateGrants(ctx); failure != nil {
+			err = errors.Join(err, failure)
+		} else if lent {
+			err = c.commitWhole(ctx, st, number, awaitTurn)
+		}
 	}
 	if st.loader != "" && needsAccess(err) && len(st.referred()) > 0 {
 		err = s.withAccess(ctx, st, func() error { return c.commit(ctx, st, number, awaitTurn) })
 	}
 	s.progress.end(st)
 	return explain(st, err)
+}
+
+// commitWhole takes a batch in parts if it must.
+func (c *client) commitWhole(ctx context.Context, st *statement, number int, awaitTurn func() error) error {
+	err := c.commit(ctx, st, number, awaitTurn)
+	if st.rows != nil && (pgsql.State(err) == notSupported || errors.Is(err, errInParts)) {
+		return c.loadInParts(ctx, st, number, awaitTurn, err)
+	}
+	return err
 }
 
 func (c *client) checksum(st *statement, number int) string {
