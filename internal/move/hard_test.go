@@ -120,6 +120,7 @@ func (s site) earlierDumps() {
 			WHERE r ->> 'name' IN ('hashed_2', 'sales_2026', 'taxed_sales')`))
 		s.empty()
 	}
+	require.NoError(s, s.load("ALTER EVENT TRIGGER zoneproof_after_index ENABLE REPLICA;"+endOfDump), "0.2.0 after a rollback")
 }
 
 func (s site) cutSecondPart() {

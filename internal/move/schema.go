@@ -105,10 +105,11 @@ func (st *statement) isClusters() bool {
 			isGuard(altered[0].GetAlterTableCmd().GetDef().GetConstraint().GetConname()))
 }
 
-// isClustersTrigger matters to a load too: after a rollback, release 0.1.0 dumps the triggers that it doesn't know.
+// isClustersTrigger matters to a load too: after a rollback, release 0.1.0 dumps the triggers that it doesn't know, and 0.2.0 the modes of event triggers.
 func (st *statement) isClustersTrigger() bool {
 	function := st.tree.GetCreateTrigStmt().GetFuncname()
-	return len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof"
+	return len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof" ||
+		strings.HasPrefix(st.tree.GetAlterEventTrigStmt().GetTrigname(), "zoneproof_")
 }
 
 // isStatistics is true of the statements for pg_stat_statements, which each shard has already. Release
