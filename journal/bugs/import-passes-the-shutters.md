@@ -7,7 +7,7 @@
 **Cause.** Only an ordinary trigger shut each table that was there.
 
 **Fix.** The cut-over outlasts each transaction with a lock under which it could have disabled a trigger or made a table, and then sees its DDL.
-If the move's role may make an event trigger, as a superuser may, that refuses `ALTER TABLE` and `CREATE TABLE` from the same moment as writes. Nothing else is then needed.
+If the move's role may make an event trigger, as a superuser may, that refuses `ALTER TABLE` and `CREATE TABLE` from the same moment as writes. A second refuses to drop a partition or a child whose parent stays, which a tester found missing.
 
 For any other role, these follow just after the cut-over (`follow/bolts.go`):
 
@@ -22,8 +22,7 @@ For any other role, these follow just after the cut-over (`follow/bolts.go`):
 **Cost.** A shut source refuses that DDL. With no event trigger, a few refusals have 0A000: `TRUNCATE` of partitions or with `ONLY`, and on a table with no key, `MERGE` or a `DELETE` in a `WITH`.
 
 **Still open,** only with no event trigger. Writes with disabled triggers, or to a new partition, pass in the moment before the bolts are there. So they do if readers leave no moment for the check, which the command says.
-A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table. PostgreSQL gives an owner nothing else that outlasts those.
+A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table. PostgreSQL gives an owner nothing else that outlasts those, but for a rule against the `DELETE`.
+On every table, that would turn each `MERGE`'s refusal from 25006 into 0A000.
 
 **Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest of a superuser's delete after an owner's move is expected to fail.
-
-**A cost that a tester found.** After a superuser's cut-over, the source no longer refuses to drop a partition that has a key. The cluster keeps its rows.

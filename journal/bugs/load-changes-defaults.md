@@ -6,10 +6,11 @@
 
 **Cause.** A new domain takes its base's default, and PostgreSQL prints an `xml` constant without its declaration.
 
-**Fix.** A dump drops those defaults again. `load --follow` stops before it applies anything, and names the constant. Written as `'...'::text::xml`, that moves whole.
+**Fix.** A dump drops those defaults again. It takes each `xml` constant's bytes from the stored tree, and puts them in place of the literal that they print as, in the statements of that object (`move/constants.go`).
+`load --follow` stops before it applies anything, and names the constant. Written as `'...'::text::xml`, that moves whole.
 
-**Still open.** A dump names such a constant, and still writes it without its declaration. Only the stored tree has the bytes, and nothing says which literal of the printed text they belong to. No fix was built.
+**Still open.** A dump names the object, and loses the declaration, in two cases. Two of its constants differ only in that, and are not two columns' defaults: nothing says which literal is which. Or the constant is an array, for which no fix was built.
 
-**Cost.** Two queries of the catalogs.
+**Cost.** Two queries of the catalogs, and one for each such constant.
 
-**Tests.** `TestAMoveKeepsTheOrderOfForeignKeysAndChangesNoConstant` and `TestADumpKeepsWhatItsTextLeavesOut`, whose subtest is expected to fail.
+**Tests.** `TestAMoveKeepsTheOrderOfForeignKeysAndChangesNoConstant` and `TestADumpKeepsWhatItsTextLeavesOut`, whose subtests are expected to fail.

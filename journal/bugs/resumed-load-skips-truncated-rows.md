@@ -1,29 +1,29 @@
-# A resumed load skipped rows that had since been truncated (partly open)
+# A resumed load skipped rows that had since been truncated
 
 **How it showed.** A tester of the operator's tools suspected it. A load stopped, the operator truncated the table to start afresh, and ran the load again. It skipped the batches that its ledger listed, and reported success without their rows.
 
 **Cause.** The ledger is a table of its own, so it outlives the rows that it speaks of.
 
-**Fix.** Before it skips a table's rows, a load asks whether the table has any. If not, it stops before its first new step. A skipped step that may remove rows clears that finding, since a script may fill a table and empty it itself.
+**Fix** (`move/marks.go`). The ledger has a **mark** of each table, written before its first step and again after it. That holds the `xmin` and shard of some of its rows, which no row that is stored later can have. A run that is to skip a table's steps goes on only in these cases:
 
-A table that was emptied and then got other rows passed that. So the load now looks for one of the very rows that it skips: up to 32 of a batch, by their integers, numerics, UUIDs and short texts.
-If it finds none, it tries the second batch, the fourth, the eighth and so on.
+| Of those versions | And |
+|---|---|
+| One is left | The table was empty before the load. Or it has one of the dump's rows, if their text tells what is stored. Or, if not, it has more rows than before |
+| None is left, as after an `UPDATE` of every row | It has as many rows, no new file unless a column's type has changed, and every row of a sample, by its values or under a trigger its primary key |
 
-Under a trigger, or in CSV, the text doesn't tell what is stored. The load then reads up to 32 of the table's rows back, and keeps their digests in its ledger (`move/witnesses.go`). Under a trigger it takes only the primary key, if there is one.
-Any row will do only if the load was killed between a table's first step and that reading.
+Otherwise it stops before its first new step, and says how to overrule the mark. After a statement of the script that may change rows, the load marks its tables again. It spends 3 s on that, and does the rest when it stops.
+A mark that is out of date allows only for a later statement that names the table.
 
-The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALTER COLUMN ... TYPE` change the file and keep the rows, and `DELETE` does the opposite.
+**Failed attempts.**
 
-**Cost.** A resumed load may read each table, several times if it was emptied. An `UPDATE` of all its rows between two runs counts as emptying it. It doesn't check a table that its role can't read.
+- To ask for any row missed a table that got others. To ask for one of a sample, by its values, missed a table that was seeded again, as an independent tester showed. It also refused sound resumes, after the script's own `UPDATE` or a `DELETE` of just those rows.
+- A table's file alone won't do: `VACUUM FULL` changes it and keeps the rows, and `DELETE` does the opposite.
+- A count alone would make each `DELETE` a load from the start. If a constraint fails on loaded rows, that is the operator's only way on.
+- A trigger that notes each `DELETE` was not built. A router refuses a `DELETE` on several shards that fires a statement's trigger.
 
-**Still open.** An independent tester showed that the rows which are read back can mislead both ways:
+**What a mark can't tell.** To delete every row and store as many, with the whole sample among them, is the same as to update them all. Rows that were deleted from a table that keeps some stay deleted, as they would after the load. A table that the role can't read is not checked.
 
-- They include rows from before the load. If the table is emptied and seeded again, or under a trigger gets a row with one of those keys, the load still skips its rows in silence.
-- A sound resume is refused if the script's own `UPDATE` or `TRUNCATE` has changed them, or the operator has deleted just those. An error in reading them, as from a view, fails even a first load. These are new.
+**Cost.** Each table's first batch overlaps no later one. On three crowded cores, 100 tables of 20,000 rows took 38 s in place of 30 s. In CSV or under a trigger, a table's rows are counted a few times.
+If every marked row is updated between two runs, the load may have to be told to go on.
 
-The reading stays, since those errors lose nothing, and it catches the plain case of a silent loss. Left to try: read only rows that the step itself stored, and forget them at a statement that may remove rows.
-
-**Why it doesn't count rows.** Rows that were deleted from a table that still has some stay deleted, as they would after the load. An operator needs that: if a constraint fails on loaded rows,
-the dump can't be changed before that line, so `DELETE` is the only way on. A count would make that a load from the start. `TestScriptsKeepTheData/a_row_that_is_deleted_between_two_runs` takes that way.
-
-**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`, of which two subtests are expected to fail.
+**Tests.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs` and `a_table_that_keeps_its_rows_between_two_runs`.
