@@ -5,23 +5,26 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"strings"
-
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/pgsql"
 )
 
 // tablesSQL lists the users' tables, as the fields of a table.
 var tablesSQL = `
+	WITH RECURSIVE numbers (id) AS (
+		SELECT 'oid'::regtype::oid UNION SELECT t.oid FROM pg_type t LEFT JOIN pg_range ON t.oid IN (rngtypid, rngmultitypid)
+		JOIN numbers ON id = CASE WHEN typtype = 'd' THEN typbasetype WHEN typcategory = 'A' THEN typelem ELSE rngsubtype END)
 	SELECT format('%I.%I', nspname, relname), placed ->> 'key', relkind = 'r', c.oid IN (SELECT inhrelid FROM pg_inherits), placed ->> 'reference',
 		` + fmt.Sprintf(entranceSQL, "c.oid") + `, (
-			SELECT coalesce(json_agg(json_build_object('Name', quote_ident(attname), 'Type', atttypid::bigint) ORDER BY attnum), '[]') FROM pg_attribute
-			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+			SELECT coalesce(json_agg(json_build_object('Name', quote_ident(attname), 'Type', atttypid::bigint, 'IsNumber', atttypid IN (TABLE numbers)) ORDER BY attnum), '[]')
+			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		pg_get_userbyid(relowner) <> current_user AND c.oid IN (
 			SELECT relid FROM (SELECT indrelid, concat(indexprs, indpred) FROM pg_index UNION ALL SELECT stxrelid, stxexprs::text FROM pg_statistic_ext) AS planned (relid, tree)
 			WHERE tree ~ '[{](COERCE|JSON)' OR EXISTS (
-				SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 16384 OR provolatile <> 'i'))
+				SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 16384 OR provolatile <> 'i')),
+		relrowsecurity
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 	LEFT JOIN jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.key != null || @.reference == true)')) AS placed
 		ON (placed ->> 'schema', placed ->> 'name') = (nspname, relname)
@@ -49,7 +52,8 @@ type table struct {
 	// A partitioned table holds no rows, and a child is placed as its parent is.
 	holdsRows, isChild, isReference bool
 	// hasOthersCode says that planning a query of it would run another role's expressions as this one.
-	hasOthersCode, queried bool
+	hasOthersCode        bool
+	hasPolicies, queried bool
 }
 
 func (w *dumper) listTables(ctx context.Context) error {
@@ -67,20 +71,23 @@ func (w *dumper) listTables(ctx context.Context) error {
 	}
 	rows, err = w.rows(ctx, tablesSQL)
 	for _, row := range rows {
-		var columns []field
+		var columns []struct {
+			field
+			IsNumber bool
+		}
 		if err := json.Unmarshal([]byte(row[6]), &columns); err != nil {
 			return err
 		}
 		var names, whole, measured []string
 		for _, c := range columns {
 			names, whole = append(names, c.Name), append(whole, types.Whole(c.Name, c.Type))
-			if c.Type != pgtype.OIDOID && c.Type != pgtype.OIDArrayOID {
+			if !c.IsNumber {
 				measured = append(measured, whole[len(whole)-1])
 			}
 		}
 		t := table{
 			name: row[0], key: row[1], holdsRows: row[2] == "t", isChild: row[3] == "t", isReference: row[4] == "true", entrance: row[5],
-			columns: strings.Join(names, ", "), whole: strings.Join(whole, ", "), measured: strings.Join(measured, ", "), hasOthersCode: row[7] == "t",
+			columns: strings.Join(names, ", "), whole: strings.Join(whole, ", "), measured: strings.Join(measured, ", "), hasOthersCode: row[7] == "t", hasPolicies: row[8] == "t",
 		}
 		if t.queried, err = w.mustQuery(ctx, t); err != nil {
 			return err
@@ -92,13 +99,19 @@ func (w *dumper) listTables(ctx context.Context) error {
 
 // mustQuery is true of a table with xml, which only a query gives whole, unless only COPY of the table can give its rows.
 func (w *dumper) mustQuery(ctx context.Context, t table) (bool, error) {
-	const mostQueriedBytes = 31 << 20 // which COPY's escapes may double
-	if t.whole == t.columns || !t.holdsRows || t.hasOthersCode {
+	const mostQueriedBytes = 31 << 20                                                            // which COPY's escapes may double
+	if t.whole == t.columns || !t.holdsRows || t.hasOthersCode || t.hasPolicies && !w.upgraded { // earlier routers plan those
 		return false, nil
 	}
-	large, err := w.rows(ctx, fmt.Sprintf("SELECT 1 FROM ONLY %s WHERE octet_length(ROW(%s)::text) > %d LIMIT 1", t.name, t.measured, mostQueriedBytes))
+	var large [][]string
+	var err error
+	if w.upgraded {
+		_, err = w.conn.CopyTo(ctx, io.Discard, fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE false) TO STDOUT", t.measured, t.name))
+	} else {
+		large, err = w.rows(ctx, fmt.Sprintf("SELECT 1 FROM ONLY %s WHERE octet_length(ROW(%s)::text) > %d LIMIT 1", t.name, t.measured, mostQueriedBytes))
+	}
 	switch pgsql.State(err) {
-	case notSupported: // as an OID inside another value is
+	case notSupported:
 		return false, nil
 	case noPrivilege: // row security is forced until the dump begins
 		return true, nil

@@ -6,9 +6,12 @@
 
 **Fix.** A table that holds `xml` is dumped by a query that casts it to text. A router lets a dump's query give plain `oid` columns, and read an unsharded table from its snapshot. The first fix failed on the latter, as an independent tester showed.
 
-**Cost.** Such a table is read once more, before the dump takes its locks, to see that a query can give its rows. Once the shards are upgraded, a router of an earlier release refuses those two queries, and the dump fails.
+Later fixes took in rows of any size, domains over `oid`, and tables whose policies read other tables. Under forced row security, such a policy had even failed the dump. With `row_security` off, a router now plans a `COPY` of a query of one table without that table's policies.
 
-**Still open.** A few tables are still copied plainly, and the dump names each. A router gives no query a row of over 31 MiB, or an `oid` inside another type. And planning a query of another role's table would run any code in its indexes or statistics as the owner.
-`COPY` of a table has no other way: its binary format drops the line too.
+**Cost.** Once the shards are upgraded, a router of an earlier release refuses some of those queries, and the dump fails.
+Before that, such a table is read once more, and is copied plainly if it has row security, an `oid` or a row of over 31 MiB.
+
+**Still open.** Another role's table is copied plainly if its indexes or statistics call a user's function, and the dump names it. Planning any query of it would run that code as the role that dumps.
+`COPY` of a table has no other way: its binary format drops the line too. `SET ROLE` can be undone by the code, and a session of that role would not share the dump's snapshot.
 
 **Test.** `TestXMLMovesWhole`, whose subtest under another role's code is expected to fail.

@@ -79,15 +79,20 @@ func TestXMLMovesWhole(t *testing.T) {
 		CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; GRANT ALL ON SCHEMA public TO clerk; CREATE FUNCTION same(k int) RETURNS int IMMUTABLE RETURN k;
 		CREATE TABLE partial (LIKE unsharded); CREATE INDEX ON partial (abs(k)) WHERE k > 0; CREATE TABLE coded (LIKE unsharded); CREATE INDEX ON coded (same(k));
 		ALTER TABLE partial OWNER TO clerk; ALTER TABLE coded OWNER TO clerk`)
-	for _, table := range []string{"audit", "unsharded", "partial", "coded"} {
+	psql(t, url, `CREATE DOMAIN number AS oid; CREATE TABLE nested (k int, one number, more number[], form xml); SELECT zoneproof.shard_table('nested', 'k');
+		CREATE TABLE guarded (LIKE unsharded); SELECT zoneproof.shard_table('guarded', 'k'); CREATE TABLE forced (LIKE unsharded); SELECT zoneproof.shard_table('forced', 'k');
+		INSERT INTO audit (k, form) VALUES (2, ('<?xml version="1.0"?><large/>' || repeat(E'\n', 33 << 20))::xml)`) // 66 MiB in a dump
+	for _, table := range []string{"audit", "unsharded", "partial", "coded", "nested", "guarded", "forced"} {
 		psql(t, url, fmt.Sprintf(`INSERT INTO %[1]s (k, form) VALUES (1, '<?xml version="1.0"?><%[1]s/>')`, table))
 	}
+	psql(t, url, `CREATE POLICY listed ON guarded USING (k IN (SELECT k FROM unsharded)); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY listed ON forced USING (k IN (SELECT k FROM unsharded)); ALTER TABLE forced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
 	require.Equal(t, notSupported, refusal(t, url, "COPY (SELECT relid FROM audit) TO STDOUT"), "only a dump gets a shard's own numbers")
 	var dump string
 	for _, live := range []bool{false, true} {
 		dump = dumpOf(t, move.Dump{URL: url, Live: live})
-		for _, table := range []string{"audit", "unsharded", "partial"} {
-			assert.Contains(t, dump, "?><"+table+"/>")
+		for _, table := range []string{"audit", "large", "unsharded", "partial", "nested", "guarded", "forced"} {
+			assert.NotEqual(t, -1, strings.Index(dump, "?><"+table+"/>"), table) // which doesn't print the dump
 		}
 	}
 	t.Run("under another role's code", func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/owners"
@@ -70,6 +71,18 @@ func (c *Copy) ShardOf(m *owners.Map, value []byte) (shard int, hash uint64, ok 
 	return keys.shard, terse.Choose(keys.padded, 0, keys.hash), keys.found
 }
 
+// loneTable gives all of a query's FROM if that is one table, unless it calls a user's function, which may turn row_security on.
+func loneTable(n naming.Names, query *pg.Node) *pg.RangeVar {
+	from := query.GetSelectStmt().GetFromClause()
+	if len(from) != 1 || ast.Holds(query, func(node proto.Message) bool {
+		call, is := node.(*pg.FuncCall)
+		return is && len(n.Candidates(ast.NameOf(call.GetFuncname()))) > 0
+	}) {
+		return nil
+	}
+	return from[0].GetRangeVar()
+}
+
 func planCopy(n naming.Names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 	if stmt.GetFilename() != "" || stmt.GetIsProgram() {
 		return nil, sqlerr.Unsupported("COPY with a file or program on the server", `Use STDIN or STDOUT, as psql's \copy does.`)
@@ -88,6 +101,9 @@ func planCopy(n naming.Names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 			a.Remove(effect.ChecksClock)
 		}
 	case stmt.GetQuery() != nil:
+		if table := loneTable(n, stmt.GetQuery()); n.RowSecurityOff && table != nil {
+			a.Names, c.SkipsPolicies = n.WithoutPolicies(table)
+		}
 		rows := a.query(stmt.GetQuery(), nil)
 		a.objects.noteQueriedNumbers(stmt.GetQuery().GetSelectStmt())
 		a.place(rows.Drivers)
