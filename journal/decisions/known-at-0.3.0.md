@@ -14,7 +14,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 9 | The stream drops old changes, and has no lines for a rewrite | [No fix is possible](stream-limits.md) |
 | 10 | A wrong `trust_map()`, or a seat of 0.2.0 after a vouch | [No fix is possible](../bugs/losses-that-no-process-can-see.md) |
 | 11 | A slow clock misordered two vouches | [Fixed](sightings.md#vouches-and-clocks), if some router knows |
-| 12 | A resumed load skipped a refilled table | [Partly](../bugs/resumed-load-skips-truncated-rows.md) |
+| 12 | A resumed load skipped a refilled table | [Fixed](../bugs/resumed-load-skips-truncated-rows.md) |
 | 13 | Another shard's position can pass | [No fix is possible](../bugs/another-shards-position.md) |
 | 14 | No snapshot at `set_config` | [Open, with no attempt](../bugs/snapshot-after-set-config.md). The only cure would hold a backend on every shard for each such block |
 | 15 | `'today'` in a made-up zone | [Refused on a second shard](../bugs/odd-spellings-of-now.md) |
