@@ -1,6 +1,6 @@
 # Late consumers, other shards' positions, and `oid` columns (open)
 
-**Found by** a review of release 0.3.0, which counted [documented limits](../decisions/limits-that-are-bugs.md) as bugs. No fix was built. [The stream's limits](../decisions/stream-limits.md) has what was weighed.
+**Found by** a review of release 0.3.0, which counted documented limits as bugs. No fix was built. [The stream's limits](../decisions/stream-limits.md) has what was weighed.
 
 | How it shows | Cause | Test, expected to fail |
 |---|---|---|

@@ -30,9 +30,9 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 25 | A door ran a statement against its own locks | [Fixed](door.md) |
 | 26 | A session's `now()` fell | [Fixed](../bugs/time-went-back-after-a-recovered-commit.md), but after 40001 |
 | 27 | Queries read a page whose write was lost | [No fix is possible](../bugs/query-reads-a-stale-page.md) |
-| 28 | A vouch or a restore breaks a constraint across shards | [Refused until it is checked](../bugs/lost-writes-break-a-constraint.md), after a known loss. Open for a restore of the cluster |
-| 29 | Sequences repeated values after a vouch | [Partly](../bugs/repeated-ddl-restarts-a-sequence.md) |
-| 30 | A restore depends on clocks | [Partly](../bugs/restore-depends-on-clocks.md) |
+| 28 | A vouch or a restore breaks a constraint across shards | [Refused until it is checked](../bugs/lost-writes-break-a-constraint.md), after a known loss, or a restore that shows a skew. Open for one that shows none |
+| 29 | Sequences repeated values after a vouch | [Partly](../bugs/vouch-sets-sequences-back.md) |
+| 30 | A restore depends on clocks | [Partly](../bugs/restore-depends-on-clocks.md). No fix is possible for the order of separate transactions |
 | 31 | A restore named no missing file | [Fixed](../bugs/restore-misses-deleted-head.md), for this release's backups |
 | 32 | Dumps and the stream carry a shard's OIDs | [No fix is possible](../bugs/unseen-oids-and-binary-cursors.md) |
 | 33 | `SET CONSTRAINTS` reached one shard | [Fixed](../bugs/set-constraints-in-code.md) |
