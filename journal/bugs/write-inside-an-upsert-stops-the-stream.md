@@ -21,7 +21,14 @@ that transaction whole. A replica that moves its slot now decodes nothing at all
 **Cost.** A decoder that starts reads its WAL once more.
 
 **Still open.** A walsender that is already running meets the delete before the node can. So each such transaction costs one crash of the primary's PostgreSQL, and a failover. A consumer that
-had got some lines of that very transaction may then get 22023. The cure is one check for null in PostgreSQL.
+had got some lines of that very transaction may then get 22023. The cure is one check for null in PostgreSQL. These ways around it were weighed by reading its source, and none was built:
+
+| Option | Why not |
+|---|---|
+| Refuse a delete while its backend holds a `spectoken` lock | It takes a trigger on every table, which reads `pg_locks` |
+| Compare counts of deletes around each insert into such a table | PostgreSQL counts them by table, so each row would read every table's count |
+| Hold the walsender behind the node's search, with `synchronized_standby_slots` | Every shard would have to move a slot for each batch of lines, and a replica that decodes ignores the setting |
+| Decode by SQL while such an index exists | Each call starts again at the slot, and the walsender can meet the delete before the node hears of the index |
 
 **Tests.** `TestAWriteInsideAnUpsertHoldsUpNothing`, `TestOnlyATangledDeleteIsPassedOver`, `TestTheStreamOutlastsATransactionThatCrashesItsWalsender`.
 `TestATangledDeleteCrashesNoWalsender` shows what is open.

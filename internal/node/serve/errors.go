@@ -95,7 +95,9 @@ func (j *job) takeError(message backend.Message) {
 	switch {
 	case j.ended:
 		j.retire = true
+	case e.SeverityUnlocalized == "PANIC": // lose follows, and finds that it has crashed
 	case fatal: // lose follows, when the backend has gone
+		j.backend.Ending = true
 		j.retry = label == ownPart || label == beginPart || j.inert
 		if j.abortReason() == "" && !isShutdown(e.Code) && !j.mayEnd && j.failure != copyError {
 			j.refuse(wire.Aborted, "the shard's PostgreSQL ended the transaction")

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/stepwise"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -137,6 +139,7 @@ func (j *job) flush() {
 
 func (j *job) takeNotice(message backend.Message) {
 	notice := decodeError(message)
+	j.backend.Ending = j.backend.Ending || isShutdown(notice.Code)
 	if notice.Code == schema.NeedsEntry {
 		if entry, ok := schema.ParseEntry(notice.Message); ok {
 			j.takeEntry(entry)
@@ -191,11 +194,8 @@ func (j *job) takeSetting(message backend.Message) {
 // for returnBackend, so the backend has ended before the router hears of it.
 func (j *job) lose(err error, reached backend.Label) {
 	j.retire = true
+	reason := cmp.Or(j.abortReason(), terse.Choose(j.backend.Crashed(err), wire.Crashed, "the connection to the shard's PostgreSQL was lost"))
 	j.backend.Terminate()
-	reason := j.abortReason()
-	if reason == "" {
-		reason = "the connection to the shard's PostgreSQL was lost"
-	}
 	if j.mayEnd && !j.ended && reached < endPart && j.backend.DiedWriting() {
 		j.mayEnd = false
 	}

@@ -187,7 +187,7 @@ func (x *exchange) finish() error {
 	x.mark = x.co.Out.Position()
 	for {
 		onReplica := x.part.replica && x.part.stream != nil && x.part.stream.OnReplica()
-		again, err := x.attempt()
+		again, err := x.unlessCrasher(x.attempt())
 		if again && onReplica && !x.opens {
 			again, err = x.leaveReplica(err)
 		}
@@ -235,6 +235,7 @@ func (x *exchange) attempt() (again bool, err error) {
 	}
 	reply, err := x.receive()
 	x.noteWait(&reply)
+	x.noteCrash(&reply)
 	if x.crowdedOut = x.outOfOrder && reply.Outcome == wire.Overloaded; x.crowdedOut {
 		x.part.visit.Overloaded = false // its real wait is still to come
 	}

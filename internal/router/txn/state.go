@@ -86,6 +86,7 @@ type Work struct {
 	// confirmed says that a primary has agreed with the router's catalog since those commands arrived.
 	confirmed bool
 	Waiting   waiting
+	crashes   crashes
 	// stale is when those first met a stale catalog, and retries how often.
 	stale    time.Time
 	retries  int
@@ -100,7 +101,8 @@ type Work struct {
 // Use gives the session its Work, which keeps its buffers, and the client that it writes to.
 func (s *State) Use(w *Work, client pgmsg.Peer) {
 	s.work, w.peer = w, presence.Peer{Peer: client}
-	w.Waiting, w.Out = waiting{}, pgmsg.Output{Client: &w.peer, Buffer: w.Out.Buffer[:0]}
+	w.ResetWait()
+	w.Out = pgmsg.Output{Client: &w.peer, Buffer: w.Out.Buffer[:0]}
 }
 
 // Release lets go of its Work, which can then serve another.
@@ -125,7 +127,7 @@ func (w *Work) Bytes() int { return max(cap(w.Out.Buffer), cap(w.pipeline.local)
 func (w *Work) Progressed() { w.retries = 0 }
 
 // ResetWait gives the next commands their own time to wait for a primary.
-func (w *Work) ResetWait() { w.Waiting = waiting{} }
+func (w *Work) ResetWait() { w.Waiting, w.crashes = waiting{}, nil }
 
 // Output is where the client's answers go.
 func (s *State) Output() *pgmsg.Output { return &s.Out }

@@ -47,6 +47,8 @@ type Conn struct {
 	Plans, Path uint64
 	// Rehearsed is the number of the last statement that it has planned for a failover.
 	Rehearsed uint64
+	// Ending says that PostgreSQL has announced the session's end.
+	Ending bool
 
 	spec      Spec
 	dedicated bool
@@ -179,6 +181,11 @@ func (c *Conn) read() ([]byte, error) {
 		_, err = c.reader.Discard(size)
 	}
 	return bytes, err
+}
+
+// Crashed reports whether an error of Next shows that the process died unannounced.
+func (c *Conn) Crashed(err error) bool {
+	return !c.Ending && !c.signaled.Load() && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET))
 }
 
 // Cancel interrupts what the backend is running. It is lost if that is nothing.
