@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/host"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
@@ -28,6 +30,9 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 	if t := l.fleet.Topology(); t.Added > 0 && request.Shard == len(t.Shards)-1 {
 		return t, l.resupply(ctx, t, request)
 	}
+	if err := checkHosts(host.AskAll(ctx, l.Process.Endpoint, l.fleet.Topology().Machines)); err != nil {
+		return nil, err
+	}
 	seen := l.survey(ctx)
 	return l.Publish(ctx, func(next *topology.Topology) error {
 		if len(next.Shards) != request.Shard {
@@ -39,6 +44,15 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 		}
 		return err
 	})
+}
+
+func checkHosts(hosts map[string]*host.Status) error {
+	for _, machine := range slices.Sorted(maps.Keys(hosts)) {
+		if status := hosts[machine]; status != nil && status.CannotGrow() {
+			return fmt.Errorf("the host of machine %s runs release 0.2.0, which could not start an added shard: install this release on every host", machine)
+		}
+	}
+	return nil
 }
 
 // needsEtcdFor reports whether only that can have a node's credentials. A reissue writes an added node's to the disk too.

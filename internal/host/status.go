@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -143,6 +144,27 @@ func Ask(ctx context.Context, endpoint *link.Endpoint, m topology.Machine) (*Sta
 		return nil, fmt.Errorf("read the status of %s: %w", name, cmp.Or(ctx.Err(), err))
 	}
 	return &status, nil
+}
+
+// AskAll asks all those machines at once. A host that is silent has nil under its machine's name.
+func AskAll(ctx context.Context, endpoint *link.Endpoint, machines []topology.Machine) map[string]*Status {
+	statuses := make([]*Status, len(machines))
+	var asking sync.WaitGroup
+	for i, m := range machines {
+		asking.Go(func() { statuses[i], _ = Ask(ctx, endpoint, m) })
+	}
+	asking.Wait()
+	byName := map[string]*Status{}
+	for i, m := range machines {
+		byName[m.Name] = statuses[i]
+	}
+	return byName
+}
+
+// CannotGrow is true of a host of release 0.2.0 under a later image. It takes no topology with an added shard.
+func (s *Status) CannotGrow() bool {
+	return slices.ContainsFunc(s.Images, func(image Image) bool { return image.Ready }) &&
+		!slices.ContainsFunc(s.Images, func(image Image) bool { return image.Release != "" })
 }
 
 // Process returns the named one, or nil.

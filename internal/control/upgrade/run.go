@@ -189,16 +189,10 @@ func (r *runner) advance(ctx context.Context, l *control.Leader, s *stepper) err
 // look surveys the shards and asks every host, all at once.
 func look(ctx context.Context, l *control.Leader) view {
 	t, _ := l.Process.Topology.Current()
-	v := view{Topology: t, hosts: map[string]*host.Status{}}
-	statuses := make([]*host.Status, len(t.Machines))
+	v := view{Topology: t}
 	var asking sync.WaitGroup
-	for i, m := range t.Machines {
-		asking.Go(func() { statuses[i], _ = host.Ask(ctx, l.Process.Endpoint, m) }) // the checks name one that is silent
-	}
+	asking.Go(func() { v.hosts = host.AskAll(ctx, l.Process.Endpoint, t.Machines) }) // the checks name one that is silent
 	v.cluster = l.Survey(ctx)
 	asking.Wait()
-	for i, m := range t.Machines {
-		v.hosts[m.Name] = statuses[i]
-	}
 	return v
 }

@@ -1,0 +1,19 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/host"
+)
+
+func TestNoShardIsAddedUnderAHostThatCouldNotStartIt(t *testing.T) {
+	hosts := map[string]*host.Status{
+		"installed": {}, "silent": nil, "fetching": {Images: []host.Image{{Name: "next"}}},
+		"upgraded": {Images: []host.Image{{Name: "last", Ready: true}, {Name: "next", Ready: true, Release: "0.3.1"}}},
+	}
+	require.NoError(t, checkHosts(hosts))
+	hosts["left"] = &host.Status{Images: []host.Image{{Name: "next", Ready: true}}}
+	require.ErrorContains(t, checkHosts(hosts), "the host of machine left runs release 0.2.0")
+}
