@@ -17,6 +17,7 @@ Otherwise the defaults that call users' functions are written into the list afte
 An independent tester showed that this parted the default from a policy or `RETURNING`, so that 9 of 100 sound inserts failed. It is now left out beside any of those that may read.
 
 **Still open.** Where the key can't be checked, a policy, `RETURNING` or `ON CONFLICT` still reads late. So does a default beside one of those, or if the key calls a volatile function or reads several shards, since no merged query can call a function that uses tables.
-Left to try: check the key on its own shard, at one cut with the write.
+To ask for the key again after the write is no cure: that sees the write's own rows, and misses a key that changed and changed back.
+Left to try: check the key on its own shard, at one cut with the write. No cut can yet run different statements on its shards, and there was no time to build one. A volatile key can't be checked at all.
 
 **Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`. Its last step is expected to fail.

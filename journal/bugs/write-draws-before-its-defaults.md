@@ -12,6 +12,9 @@ At first it counted the columns of a `SELECT *` without the insert's `WITH`, and
 **Cost.** One query of the catalogs for each sequence that the insert names and each serial of its table, until the next DDL.
 
 **Still open.** The same for a trigger, a shard key, an `UPDATE`, a default that is more than the call, a sequence that no literal names, a column that the role may not name, and beside `currval`.
-A trigger's draws come in turn only if each row is a statement of its own, and its `AFTER` triggers would then miss the later rows. No fix was tried for those.
+A trigger's draws come in turn only if each row is a statement of its own, and its `AFTER` triggers would then miss the later rows.
+
+**A failed attempt.** An insert whose table's code draws from the same sequence kept its calls in the last step, if one shard could run that. No such step had a route, since the planner ties a statement's own `nextval` to shard 0.
+To lift that would change the route of every statement that calls it, and was not tried. It would not help rows of several shards.
 
 **Test.** `TestDrawsOnSeveralBackends/a_write_and_its_default`. Its last step is expected to fail.
