@@ -37,3 +37,7 @@ A wait of over 5 s fails with 40001, and the floor is dropped. Keeping it would 
 
 **A clock of PostgreSQL's own.** Under load, the test's time once went back by 353 µs. A node told its PostgreSQL's time by an estimate that erred towards its own clock, which matters only if the two differ, as in that test.
 It now tells an upper bound, waits by a lower one, and takes no measurement that is looser than the gap between them.
+
+**A clock that is set back during a statement.** An independent tester of clocks found, in release 0.3.0, that the next `now()` then went back with no 40001. The reply told the clock's new time, which was before the one that it had given.
+A reply now tells at least the time at which its stream came, plus what a monotonic clock has counted since. That costs two readings of a clock. A clock that jumps ahead and back within one request is still missed.
+`TestAReplysTimeOutlastsAClockThatIsSetBack` shows it.

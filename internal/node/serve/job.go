@@ -423,7 +423,7 @@ func (j *job) reply() *parcel {
 }
 
 func (st *stream) parcel(data []byte, outcome wire.Outcome) *parcel {
-	p := &parcel{Reply: wire.Reply{Stream: st.id, Data: data, Outcome: outcome, Wrote: st.wrote, Time: st.server.clock.now()}, fallback: wire.Aborted}
+	p := &parcel{Reply: wire.Reply{Stream: st.id, Data: data, Outcome: outcome, Wrote: st.wrote, Time: st.latestTime()}, fallback: wire.Aborted}
 	if st.onReplica() {
 		p.fallback = wire.NeedsPrimary
 	}

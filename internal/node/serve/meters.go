@@ -32,6 +32,8 @@ func (s *Server) Waits() waits.Readings {
 type timing struct {
 	// keyed is the stream's first statement, which names its key.
 	keyed *wire.Step
+	// started is written only before the stream is shared.
+	started startTime
 	// current is nil between requests.
 	current *wire.Request
 	arrived waits.Moment
@@ -51,7 +53,7 @@ func (st *stream) beginRequest(request *wire.Request) {
 	}
 	st.current, st.arrived = request, st.server.meters.request.Begin()
 	if st.keyed == nil {
-		st.keyed = noStep
+		st.keyed, st.started = noStep, startTime{st.server.clock.now(), waits.Now()}
 		for i := range request.Steps {
 			if step := &request.Steps[i]; step.SQL != "" && step.Flags&wire.NoSnapshot == 0 {
 				st.keyed = step
