@@ -8,6 +8,13 @@ type Carriage struct {
 	Casts []string
 	// Inexact marks those whose text must come from [SpellExactly].
 	Inexact []bool
+	// Domains and Collations are for Typed.
+	Domains, Collations []string
+}
+
+// Typed takes a name for a column's value after its cast, and gives it its domain, if it has one.
+func (c Carriage) Typed(i int, name string) string {
+	return column{domain: c.Domains[i], collation: c.Collations[i]}.typed(name)
 }
 
 // Carriage returns that of a query's so many columns.
@@ -19,6 +26,7 @@ func (x *Execution) Carriage(query string, width int) (c Carriage, _ error) {
 			cast += " COLLATE " + col.collation
 		}
 		c.Casts, c.Inexact = append(c.Casts, cast), append(c.Inexact, col.inexact)
+		c.Domains, c.Collations = append(c.Domains, col.domain), append(c.Collations, col.collation)
 	}
 	return c, err
 }

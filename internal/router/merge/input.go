@@ -34,6 +34,8 @@ type column struct {
 	// oid is that of its type on some shard. PostgreSQL checks only its own types'.
 	oid      uint32
 	typeName string
+	// domain, unless it is empty, has that type as its base.
+	domain string
 	// collation is empty if the type has none, and bytewise says that it sorts as bytes do.
 	collation string
 	bytewise  bool
@@ -88,7 +90,7 @@ func (c *compiler) render(stmt *pg.SelectStmt) (t text, err error) {
 		}
 		names := make([]string, len(in.columns))
 		for i, col := range in.columns {
-			names[i] = columnName(i) + " AS " + quoted(col.name)
+			names[i] = col.typed(columnName(i)) + " AS " + quoted(col.name)
 		}
 		rows := rowsOf(in.columns, len(c.Params.Values)+t.paramCount())
 		if narrowed != nil && err == nil && !c.LossyText {
@@ -127,18 +129,18 @@ func (col column) unnest(array string) string {
 	return value
 }
 
-// probeSQL describes the columns of a query without running it. COALESCE gives
-// a domain's base type, so that no check runs on a value again.
+// probeSQL describes the columns of a query without running it. COALESCE gives a domain's base type.
 const (
 	probeSQL = `SELECT t.oid, pg_catalog.format_type(t.oid, -1),
 	CASE WHEN t.typcollation OPERATOR(pg_catalog.<>) 0 THEN v.collation_name END,
 	t.typarray OPERATOR(pg_catalog.=) 0 OR t.typreceive::pg_catalog.oid OPERATOR(pg_catalog.=) 0,
 	t.typtype OPERATOR(pg_catalog.=) 'p' OR t.oid OPERATOR(pg_catalog.<) 16384 AND t.typname OPERATOR(pg_catalog.~) '^_?reg',
-	(SELECT pg_catalog.bool_and(datlocprovider OPERATOR(pg_catalog.=) 'b') FROM pg_catalog.pg_database), ` + inexactSQL + `
+	(SELECT pg_catalog.bool_and(datlocprovider OPERATOR(pg_catalog.=) 'b') FROM pg_catalog.pg_database), ` + inexactSQL + `,
+	CASE WHEN v.own OPERATOR(pg_catalog.<>) v.type THEN ` + domainSQL + ` END
 FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (%s) AS q (%s) LIMIT 0) AS q ON true,
-	LATERAL (VALUES %s) AS v (n, type, collation_name), pg_catalog.pg_type AS t
+	LATERAL (VALUES %s) AS v (n, type, own, collation_name), pg_catalog.pg_type AS t
 WHERE t.oid OPERATOR(pg_catalog.=) v.type::pg_catalog.oid ORDER BY v.n`
-	probeRow = `(%d, pg_catalog.pg_typeof(COALESCE(q.%[2]s, NULL)), pg_catalog.pg_collation_for(q.%[2]s::pg_catalog.text))`
+	probeRow = `(%d, pg_catalog.pg_typeof(COALESCE(q.%[2]s, NULL)), pg_catalog.pg_typeof(q.%[2]s), pg_catalog.pg_collation_for(q.%[2]s::pg_catalog.text))`
 )
 
 // defaultCollation is the database's. It is deterministic, and sorts as bytes do if it is built in.
@@ -164,7 +166,7 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 		values := valuesIn(body)
 		oid, _ := strconv.ParseUint(string(values[0]), 10, 32) // PostgreSQL printed it
 		col := column{name: names[i], oid: uint32(oid), typeName: string(values[1]), collation: string(values[2]), inexact: values[6][0] == 't'}
-		col.asText = col.inexact || values[3][0] == 't'
+		col.asText, col.domain = col.inexact || values[3][0] == 't', string(values[7])
 		if values[4][0] == 't' && (!c.carries || col.oid != regclassOID) {
 			return nil, cannotMerge("sorting, grouping or aggregating values of type " + col.typeName)
 		}

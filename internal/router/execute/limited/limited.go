@@ -151,7 +151,7 @@ func (b *write) pickAlone(c *pick.Change) (*executor.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	sql, err := c.With(values.Names, values.Casts, len(b.types))
+	sql, err := c.With(values.Names, values.Casts, values.Typed, len(b.types))
 	return b.withPicked(sql, columns, b.x.Formats), err
 }
 

@@ -62,7 +62,7 @@ func (row candidate) name() string {
 
 // pickSparing returns what a change's Pick would, but locks only the rows that the change will reach.
 func (b *write) pickSparing(change *pick.Change, values Columns) ([][][]byte, error) {
-	reached, err := change.Reached(values.Names, values.Casts, len(b.types))
+	reached, err := change.Reached(values.Names, values.Casts, values.Typed, len(b.types))
 	if err != nil {
 		return nil, err
 	}

@@ -206,13 +206,14 @@ func outputAt(targets []*pg.Node, columns []string, place int) *pg.Node {
 }
 
 // With returns the statement as it takes arrays of texts after so many parameters: one for each of Values' columns, and then
-// identities, versions and addresses. Each column has a name, and a cast that restores it. It can be called once.
-func (c *Change) With(columns, casts []string, params int) (string, error) {
+// identities, versions and addresses. Each column has a name, and a cast that restores it, after which typed gives it its domain.
+// It can be called once.
+func (c *Change) With(columns, casts []string, typed func(int, string) string, params int) (string, error) {
 	b, identities := c.picker, params+len(columns)+1
 	if c.test != nil {
 		c.test.Node = b.fragment("SELECT WHERE %s", isVersion(c.tested, identities+1)).GetWhereClause().GetNode()
 	} else {
-		c.unnest(columns, casts, params)
+		c.unnest(columns, casts, typed, params)
 	}
 	if c.confine(identities); c.again != nil {
 		c.narrow(b.recheck(rowOf(ast.Unwrap(c.stmt).(ast.ChangeStmt).GetRelation()), identities+1, c.again))
@@ -224,20 +225,28 @@ func (c *Change) With(columns, casts []string, params int) (string, error) {
 }
 
 // unnest puts arrays in the place of the pick.
-func (c *Change) unnest(columns, casts []string, params int) {
-	var outputs []string
+func (c *Change) unnest(columns, casts []string, typed func(int, string) string, params int) {
+	var values, places, outputs []string
+	hasDomain := false
 	for i, name := range columns {
-		outputs = append(outputs, fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", params+1+i, casts[i], pgx.Identifier{name}.Sanitize()))
+		name, place := pgx.Identifier{name}.Sanitize(), fmt.Sprint("zoneproof_", i)
+		values = append(values, fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", params+1+i, casts[i], name))
+		output := typed(i, place)
+		places, outputs, hasDomain = append(places, place), append(outputs, output+" AS "+name), hasDomain || output != place
+	}
+	list := strings.Join(values, ", ")
+	if hasDomain {
+		list = fmt.Sprintf("%s FROM (SELECT %s) AS zoneproof_base (%s)", strings.Join(outputs, ", "), list, strings.Join(places, ", "))
 	}
 	proto.Reset(c.picked)
-	proto.Merge(c.picked, c.picker.fragment("SELECT %s", strings.Join(outputs, ", ")))
+	proto.Merge(c.picked, c.picker.fragment("SELECT %s", list))
 }
 
 // Reached returns a query with the parameters of With, which gives the picked versions that meet
 // the change's conditions, and a null if any other row does. It must come before With.
-func (c *Change) Reached(columns, casts []string, params int) (string, error) {
+func (c *Change) Reached(columns, casts []string, typed func(int, string) string, params int) (string, error) {
 	b, twin := c.picker, c.picker.cloneChange(c.stmt)
-	twin.unnest(columns, casts, params)
+	twin.unnest(columns, casts, typed, params)
 	stmt := ast.Unwrap(twin.stmt).(ast.ChangeStmt)
 	row := rowOf(stmt.GetRelation())
 	query := b.fragment("SELECT DISTINCT CASE WHEN %s THEN %s END", among(versionOf(row), params+len(columns)+2), versionOf(row))
