@@ -21,7 +21,8 @@ A commit that is dated before another shard's prepare of it proves that they did
 **Still open.** With no such pair near the moment, as when no commit spans the two shards, the WAL is that of true clocks and another order. Only the rows can tell, and no process of a restore has all shards' rows.
 To refuse after every restore would stop sound ones that serve today. Routers could run the check unasked, but the first clients would wait for a scan of each table. That was not built.
 Nor is anything refused after a vouch for a disk that was said to be current, or in data from before a shard's upgrade. `status` names the tables in all three cases.
+The earlier SQL could never end the refusal, and a serving primary may already have found that it doubts no table. To begin it in the migration was not tried.
 
 **Cost.** After such a loss, or a restore that shows a skew of even milliseconds, each of those tables needs one statement before that shard serves it, even if nothing of it was lost. Until then, a search for rivals there, or a write that is let through, can cost a backend.
 
-**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch`, `TestARestoredShardAgreesWithTheOthers/constraints` and `TestARestoreServesNoDuplicateThatClocksHaveLeft`, whose last part is expected to fail.
+**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch`, `TestARestoredShardAgreesWithTheOthers/constraints` and `TestARestoreServesNoDuplicateThatClocksHaveLeft`, whose last part is expected to fail, as is `TestALossBeforeTheMigrationWithholdsUncheckedTables`.
