@@ -37,7 +37,9 @@ type Config struct {
 // Print writes lines to out until ctx ends, which is no error.
 func Print(ctx context.Context, config Config, out io.Writer) error {
 	routers, err := Find(ctx, config.URLs, config.Log)
-	if err != nil {
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	p := &printer{out: output{w: out, piped: isPipe(out)}}

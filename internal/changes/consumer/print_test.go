@@ -1,7 +1,10 @@
 package consumer
 
 import (
+	"context"
 	"io"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -91,4 +94,19 @@ func TestNoPlaceIsSavedPastLinesThatNobodyRead(t *testing.T) {
 			require.Equal(t, "second", saved())
 		})
 	}
+}
+
+func TestASignalBeforeAnyRouterAnswersIsNoError(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	ctx, signal := context.WithCancel(t.Context())
+	go func() {
+		conn, err := silent.Accept()
+		if signal(); err == nil {
+			_ = conn.Close()
+		}
+	}()
+	config := Config{URLs: []string{"postgres://app@" + silent.Addr().String()}, Log: slog.New(slog.DiscardHandler)}
+	require.NoError(t, Print(ctx, config, io.Discard))
 }
