@@ -8,6 +8,6 @@
 
 **A fix was undone.** Once the other zones' nodes fell quiet, a router asked their routers, and an answer counted as contact.
 An independent tester then showed that after `dev cut` of a zone, its router no longer closed its clients, and a write hung for 9.5 s in place of 0.5 s. That breaks promise E10, and no test had noticed.
-The likely cause is that `dev cut` doesn't stop routers' calls to each other, which pass no proxy. Mend that first, and the fix can be tried again.
+The likely cause is that `dev cut` [doesn't stop routers' calls](cut-lets-routers-calls-pass.md) to each other. Mend that first, and the fix can be tried again.
 
 **Tests.** `TestClientsKeepTheirRouterThroughARebootWhileAZoneIsDown` is expected to fail. `TestACutOffZonesRouterClosesItsClients` now checks the promise.

@@ -1,6 +1,7 @@
 package stats_test
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -208,6 +209,15 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 	}
 
 	unheard := connect(t, c, 2, "")
+	c.Do(dev.Request{Action: dev.Cut, Targets: []string{"router:2"}, Peers: []string{"router:0"}})
+	t.Run("a cut between routers", func(t *testing.T) {
+		var crossed error
+		if connect(t, c, 0, "").must("SELECT count(*) FROM pg_stat_activity WHERE pid = $1", unheard.pid()) != "0" {
+			crossed = errors.New("an answer crossed the cut")
+		}
+		knownbug.Expect(t, "cut-lets-routers-calls-pass", crossed, "crossed the cut")
+	})
+	c.Heal("router:2")
 	c.Pause("zone:c")
 	assert.Equal(t, "1", owner.must("SELECT count(*) FROM pg_stat_activity WHERE pid = pg_backend_pid()"))
 	assert.Equal(t, []string{"no answer from router:2 (1 in all), whose sessions are missing"}, owner.notices)
