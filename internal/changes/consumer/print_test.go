@@ -99,7 +99,7 @@ func TestNoPlaceIsSavedPastLinesThatNobodyRead(t *testing.T) {
 func TestASignalBeforeAnyRouterAnswersIsNoError(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer silent.Close()
+	defer func() { _ = silent.Close() }()
 	ctx, signal := context.WithCancel(t.Context())
 	go func() {
 		conn, err := silent.Accept()
