@@ -90,6 +90,11 @@ func (m *Machine) MayFeed(peer Seat) bool {
 	return m.state.Ancestry.Vouch == 0 || p.heard && !m.Outdated(&p.last)
 }
 
+// LastVouch is the highest id that the seat knows to have been given.
+func (m *Machine) LastVouch() VouchID {
+	return max(m.state.Ancestry.Vouch, max(m.state.Ancestry.Due, 1)-1)
+}
+
 func (m *Machine) issueVouch(now time.Time) {
 	m.learnVouch(max(m.state.Ancestry.Vouch+1, m.state.Ancestry.Due, VouchID(max(now.UnixMicro(), 0))))
 }

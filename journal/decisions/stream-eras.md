@@ -24,7 +24,8 @@ The first gives their epochs' numbers one meaning. The second shows that the wit
 4. From there on, one shows bare LSNs or an older era's positions, and the other those of an era whose base is above them. So a position that maps to an LSN and back under the shard's eras follows only changes that the shard has,
    and any other gets 72000. Neither the start nor this argument depends on how often the winner was promoted.
 
-**What the proof assumes.** If a vouch loses an earlier vouch's record, only the clock puts the new base above the lost one, as with the catalog's versions.
+**What the proof assumes.** If a vouch loses an earlier vouch's record, only its date puts the new base above the lost one, as with the catalog's versions.
+That is its clock's, or [a minute past the earlier vouch](../bugs/second-vouch-lowers-positions.md) if a seat or a router remembers a later date for that.
 A seat of an earlier release neither records a vouch nor keeps one.
 
 **Rejected.** Shifting the positions in the log itself: after a rollback, an earlier release would start decoding at an LSN that the WAL never reaches. Naming the era only in a position between transactions: a line's position

@@ -19,7 +19,7 @@ func (s *Seat) Vouch(ctx context.Context, call wire.Vouch) (err error) {
 			return
 		}
 		lossy := s.machine.PassLostEpochs(call.Led) || s.machine.HasLost(call.Seen) || s.machine.VouchAcceptsLoss()
-		if err = s.machine.Vouch(time.UnixMicro(max(time.Now().UnixMicro(), int64(call.After)+1))); err != nil {
+		if err = s.machine.Vouch(vouch.Date(time.Now(), max(s.machine.LastVouch(), election.VouchID(call.After)))); err != nil {
 			return
 		}
 		if lossy { // the state, which will no longer say that the disk is old, is saved only after this
@@ -62,7 +62,7 @@ func unproven(m *election.Machine) wire.Disk {
 // allowForLosses follows an election, and returns the vouch that may have decided it, if there is one.
 func (s *Seat) allowForLosses(ctx context.Context, history wal.History) (*vouch.Unrecorded, error) {
 	s.mu.Lock()
-	winner := vouch.Winner{Shard: s.process.Index, Seat: s.self, Proof: s.machine.Proof(), History: history, Refuted: s.machine.FollowsRefuted()}
+	winner := vouch.Winner{Shard: s.process.Index, Seat: s.self, Proof: s.machine.Proof(), History: history, Refuted: s.machine.FollowsRefuted(), Vouch: s.machine.LastVouch()}
 	s.mu.Unlock()
 	pending, err := s.vouchFile.Remember(winner.Proof.Epoch, s.markedVouch)
 	if pending == nil || err != nil {

@@ -28,6 +28,8 @@ type Winner struct {
 	History wal.History
 	// Refuted says that old disks had passed for proven before the vouch. What the seats knew to be durable may then be no part of the lost history.
 	Refuted bool
+	// Vouch is the last that it knows of.
+	Vouch election.VouchID
 }
 
 // mayBeConfirmed says that the third seat's vote would have made the vouch needless, had it been for this winner.
@@ -47,11 +49,12 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 	if winner.Refuted {
 		evidence = func() Evidence { return Evidence{} }
 	}
+	date := winner.recordDate(time.Now())
 	eras, err := schema.ReadEras(ctx, conn)
 	if err != nil {
 		return err
 	}
-	if err := schema.RecordEras(ctx, conn, eras.Begin(evidence().knownDurable(winner, eras), winner.History.Fork(), time.Now())); err != nil {
+	if err := schema.RecordEras(ctx, conn, eras.Begin(evidence().knownDurable(winner, eras), winner.History.Fork(), date)); err != nil {
 		return err
 	}
 	if err := schema.DoubtDeal(ctx, conn); err != nil {
@@ -75,7 +78,7 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 		}
 	}
 	if winner.Shard == 0 {
-		return schema.RetireVersions(ctx, conn, time.Now())
+		return schema.RetireVersions(ctx, conn, date)
 	}
 	return nil
 }
