@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
 )
 
 // decoded is every change that a seat's slot can still yield, as one digest with a count.
@@ -69,9 +71,10 @@ func TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound(t *testing.T) {
 	t.Parallel()
 	const confirmedSQL = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '" + postgres.Slot + "' AND invalidation_reason IS NULL"
 	for name, c := range map[string]struct{ lost, later []string }{
-		"sound":                    {},
-		"it has passed the fork":   {lost: []string{"SELECT pg_replication_slot_advance('" + postgres.Slot + "', pg_current_wal_flush_lsn())", "CHECKPOINT"}},
-		"the catalogs were pruned": {later: []string{"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots", "ALTER TABLE public.t DROP pad", "VACUUM pg_attribute"}},
+		"sound":                              {},
+		"sound, and a copy would be quicker": {later: slices.Repeat([]string{"SELECT pg_logical_emit_message(false, 'padding', ''), pg_switch_wal()"}, 96<<20/wal.SegmentBytes)},
+		"it has passed the fork":             {lost: []string{"SELECT pg_replication_slot_advance('" + postgres.Slot + "', pg_current_wal_flush_lsn())", "CHECKPOINT"}},
+		"the catalogs were pruned":           {later: []string{"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots", "ALTER TABLE public.t DROP pad", "VACUUM pg_attribute"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			first, _ := newShard(t, 0, nil)
@@ -98,7 +101,7 @@ func TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound(t *testing.T) {
 			require.NoError(t, first.Rewind(first.ctx, second.Dial))
 			first.start()
 			first.catchUp(second)
-			if name == "sound" {
+			if strings.HasPrefix(name, "sound") {
 				require.Equal(t, want, first.decoded())
 			} else {
 				require.Equal(t, "0", first.value("SELECT count(*) FROM ("+confirmedSQL+") AS valid"))

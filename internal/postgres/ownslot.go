@@ -22,6 +22,14 @@ type ownSlot struct {
 	restartFile []byte
 }
 
+// neededSlot is nil unless this seat has a slot to keep, and the primary's is of no use.
+func (i *Instance) neededSlot(ctx context.Context, shared wal.LSN) *ownSlot {
+	if own := i.readOwnSlot(shared); own != nil && i.LeaderLacksSlot != nil && i.LeaderLacksSlot(ctx) {
+		return own
+	}
+	return nil
+}
+
 // readOwnSlot is nil unless the slot owes nothing to the WAL after shared.
 func (i *Instance) readOwnSlot(shared wal.LSN) *ownSlot {
 	state, _ := os.ReadFile(i.Data.Path(datadir.SlotPath(Slot))) // without it, nothing is confirmed
@@ -38,9 +46,9 @@ func (i *Instance) readOwnSlot(shared wal.LSN) *ownSlot {
 	return own
 }
 
-// keepOwnSlot puts the slot into the rewound data, if the primary's is of no use. A failure costs only that.
+// keepOwnSlot puts the slot, if there is one, into the rewound data. A failure costs only that.
 func (i *Instance) keepOwnSlot(ctx context.Context, source Source, own *ownSlot, openSegment string) {
-	if own == nil || i.LeaderLacksSlot == nil || !i.LeaderLacksSlot(ctx) {
+	if own == nil {
 		return
 	}
 	if err := i.restoreOwnSlot(ctx, source, own, openSegment); err != nil {

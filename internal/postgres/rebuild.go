@@ -86,8 +86,11 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		return err
 	}
 	shared := i.sharedSegments(theirs, own.End)
-	if err := execute(ctx, source, Database, fmt.Sprintf(refuseIfCopyIsCheaper, len(shared)*wal.SegmentBytes)); err != nil {
-		return err
+	slot := i.neededSlot(ctx, own.History.Shared(theirs))
+	if slot == nil { // a copy would lose it
+		if err := execute(ctx, source, Database, fmt.Sprintf(refuseIfCopyIsCheaper, len(shared)*wal.SegmentBytes)); err != nil {
+			return err
+		}
 	}
 	unconfirmed, err := copier.FindUnconfirmed(ctx, source, i.Data, own.History.Shared(theirs))
 	if err != nil {
@@ -97,7 +100,6 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
-	slot := i.readOwnSlot(own.History.Shared(theirs))
 	var fetched fetchedPages
 	err = i.withSlots(ctx, source, rewindingDir, func() error {
 		return i.keeping(shared, fetched.from(source), func(source Source) error { return i.runRewind(ctx, source) })

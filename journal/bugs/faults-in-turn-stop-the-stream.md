@@ -11,6 +11,7 @@ the prepared ones. So a few seconds after any fault, two seats can decode again,
 
 If the last seat is cut off or killed within those seconds, the stream waits for it. It used to lose its slot when it was rewound. It now keeps that if the primary's can't continue the log
 (`postgres/ownslot.go`). This is sound since a rewound seat replays all that the primary wrote, and PostgreSQL invalidates a slot whose catalog rows that removes.
+An independent tester of the fixes showed that the seat still took a copy if that was quicker. It now rewinds all the same.
 
 | Other options | Why not |
 |---|---|
