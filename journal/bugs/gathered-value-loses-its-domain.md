@@ -1,4 +1,4 @@
-# A value from another shard lost its domain (partly open)
+# A value from another shard lost its domain or its row type (partly open)
 
 **Found by** an independent tester of clients, also in release 0.3.0.
 
@@ -14,4 +14,8 @@ Such a domain is restored only if the catalog shows that it matters: it is an ar
 
 **Cost.** Checks run again on values that pass between shards. Where such a domain matters and a stored value fails its check, the query now gets 23514.
 
-**Test.** `TestWrittenStatements/gathered_domains`, whose subtest is expected to fail.
+**Whole rows.** The same tester found that a gathered table's row was an anonymous record, since the table becomes a subquery. A user's cast from its type was skipped, and a strict function was called on an outer join's null. `to_json` showed the columns' aliases.
+If the query calls a user's function or operator, renames the columns, or the type has a user's cast, each use of the row is now cast to that type. That checks its columns' domains again.
+A row stays a record if a subquery repeats its alias, if a column has that name, or if it is that of a view whose own query is merged.
+
+**Tests.** `gathered_domains` and `gathered_rows`, in `TestWrittenStatements`. The subtest of each is expected to fail.

@@ -37,3 +37,25 @@ func testGatheredDomains(t *testing.T, s servers) {
 		WITH a AS (SELECT k, f FROM seats ORDER BY k DESC LIMIT 4) UPDATE seats s SET w = kind(a.f) FROM a WHERE s.k = a.k RETURNING s.k, s.w
 		UPDATE seats a SET w = show(b.p) FROM seats b WHERE b.k = a.k + 1 RETURNING a.k, a.w, b.p`, "orders", "seats")
 }
+
+// So does a table's whole row.
+func testGatheredRows(t *testing.T, s servers) {
+	w := s.twins(t, "gathered_rows")
+	w.create(`CREATE SCHEMA gathered_rows; CREATE TABLE seats (k int PRIMARY KEY, v int); CREATE TABLE orders (k int PRIMARY KEY, seat int, label text);
+		CREATE FUNCTION named(seats) RETURNS text IMMUTABLE STRICT LANGUAGE sql AS $$ SELECT 'seat ' || coalesce($1.k, 0) $$;
+		CREATE FUNCTION kind(anyelement) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN pg_typeof($1); END'`, "seats", "orders")
+	w.must("INSERT INTO seats SELECT g, g FROM generate_series(1, 9) g; INSERT INTO orders SELECT g, g % 9 + 1 FROM generate_series(1, 9) g")
+	w.same("SELECT kind(s), kind(s.*), s.kind, named(s), s::text, to_jsonb(s), ROW(s.*)::text, s.* FROM orders o LEFT JOIN seats s ON s.k = o.seat AND s.k < 4",
+		"SELECT to_jsonb(s) FROM orders o JOIN seats s (a, b) ON a = o.seat",
+		"SELECT kind(x.s) FROM (SELECT s FROM orders o JOIN seats s ON s.k = o.seat) x",
+		"SELECT (SELECT kind(s) FROM seats s WHERE s.k = o.seat), (SELECT kind(s) FROM orders s WHERE s.k = o.seat) FROM orders o")
+	t.Run("under an alias that a subquery repeats", func(t *testing.T) {
+		w.expectDifference(t, "gathered-value-loses-its-domain", "SELECT 1 / (kind(s) = 'seats')::int FROM orders o JOIN seats s ON s.k = o.seat"+
+			" WHERE EXISTS (SELECT FROM orders s WHERE s.k = o.seat)", `"22012" in place of ""`)
+	})
+	w.must("CREATE CAST (seats AS text) WITH FUNCTION named(seats)")
+	w.script("SELECT", `
+		SELECT s::text FROM orders o JOIN seats s ON s.k = o.seat
+		UPDATE orders o SET label = s::text FROM seats s WHERE s.k = o.seat`, "orders")
+	w.must("DROP CAST (seats AS text)")
+}

@@ -16,7 +16,7 @@ func TestWrittenStatements(t *testing.T) {
 		"corners": testCorners, "one shard's view": testOneShardsView, "other spellings": testOtherSpellings,
 		"handlers": testHandlers, "values that print alike": testValuesThatPrintAlike, "session state": testSessionState,
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
-		"sequences": testSequences, "alphabets": testAlphabets, "gathered domains": testGatheredDomains,
+		"sequences": testSequences, "alphabets": testAlphabets, "gathered domains": testGatheredDomains, "gathered rows": testGatheredRows,
 		"triggers' clock": testTriggersClock, "times in DDL": testTimesInDDL, "times in COPY": testTimesInCopy,
 		"unread dynamic SQL": testUnreadDynamicSQL, "spooled through views": testSpooledThroughViews, "own views": testOwnViews,
 		"words that reach casts": testWordsThatReachCasts, "extensions' settings": testExtensionsSettings,

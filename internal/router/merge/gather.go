@@ -145,7 +145,9 @@ func (g *gatherer) tables(members, outer []*member, level *pg.SelectStmt) {
 		if m.join != nil {
 			sources[m.join.source] = true
 		}
-		m.takeVersion(level)
+		if m.takeVersion(level); g.err == nil {
+			g.err = g.typeRows(m, level)
+		}
 		m.input = &input{early: true, compile: func() (*step, []column, error) { return c.table(m, whole) }}
 		m.rows = c.newInput(m.input)
 		rows := m.rows
