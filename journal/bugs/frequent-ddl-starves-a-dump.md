@@ -14,3 +14,4 @@ So new tables are harmless, and a label that is renamed and renamed back still f
 **Still open.** A failover fails a dump, and so does DDL on an object that it has. So does a new function, type, schema or role, for which a router ends any transaction that it can't plan anew. An independent tester showed that new tables do too, if they come faster than the schema is read. Backups are not affected.
 
 **Test.** `TestHardCases/DDL_that_comes_meanwhile`, whose subtest of a new function is expected to fail.
+An independent reviewer found it stricter than the expected failure that it replaced: it failed when the dump no longer compared the catalogs' rows.

@@ -26,3 +26,4 @@ A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disable
 On every table, that would turn each `MERGE`'s refusal from 25006 into 0A000.
 
 **Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest of a superuser's delete after an owner's move is expected to fail.
+An independent reviewer found it stricter than the test that it replaced: it failed with no wait for open DDL, with no checks, and with an event trigger that let `ALTER TABLE` pass.

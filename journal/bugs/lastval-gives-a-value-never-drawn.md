@@ -30,3 +30,4 @@ To refuse for all such sequences would stop every trigger that tries `currval` f
 A statement that drew nothing still counts if it failed, if its sequence had to be brought level on its own backend, or if only a `DO` block calls `lastval`. `DISCARD SEQUENCES` clears that refusal.
 
 **Tests.** `TestAMovedSessionKnowsWhichSequencesItHasDrawnFrom`, `TestDrawsOnSeveralBackends/a_recalled_value`, `a_recall_after_no_rows`, and `a_recall_after_a_commit`, whose last step is expected to fail.
+An independent reviewer found that the fate "lost" had let `TestAMoveAccountsForEveryFieldOfASession` pass a field that no move carried, with no expected failure, and removed that fate, since the field is now carried and its test fails if it isn't.

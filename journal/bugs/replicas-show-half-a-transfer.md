@@ -18,4 +18,4 @@ An independent tester found that a lookup which started over in a block met its 
 - A `SELECT` runs twice if such a commit arrives meanwhile, or if it gives a block over 1 MiB of unmerged rows.
 - A large result has all its snapshots from the start, so replicas have longer in which to cancel it.
 
-**Test.** `TestReplicasShowAllOfACommitOrNone`.
+**Test.** `TestReplicasShowAllOfACommitOrNone`. That block's 40001 is still open, so its subtest is expected to fail.

@@ -11,4 +11,5 @@ A silent router counts as agreeing, so only a majority can move that time. If it
 
 A router of release 0.3.0 tells its time, but goes by its own.
 
-**Test.** `TestOnlyAMajorityMovesTheClock`. It replaces a test that gave two offices different times, which routers no longer do. No test runs a router under a wrong clock.
+**Tests.** `TestOnlyAMajorityMovesTheClock`, `TestTheClockFollowsSoonButOnlyWhileItIsRead` and `TestTicketsGoByTheRoutersCommonTime`. They replace a test that gave two offices different times, which routers no longer do. No test runs a whole router under a wrong clock.
+An independent reviewer found the first too weak, since it caught 4 of 12 deliberate breaks and used no ticket, and added cases and the other two, which catch all 12 and four in the dating of tickets.

@@ -21,8 +21,6 @@ type fates struct {
 	pinning string
 	// The disposable are the router's, or last for one round, or are rebuilt with no change to any answer.
 	disposable string
-	// The lost change an answer, which is a known bug.
-	lost string
 	// The parts have an entry of their own.
 	parts string
 }
@@ -56,6 +54,6 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 		for field := range of.Fields() {
 			fields = append(fields, field.Name)
 		}
-		assert.ElementsMatch(t, strings.Fields(fate.carried+" "+fate.pinning+" "+fate.disposable+" "+fate.lost+" "+fate.parts), fields, "list each field of %v in this test", of)
+		assert.ElementsMatch(t, strings.Fields(fate.carried+" "+fate.pinning+" "+fate.disposable+" "+fate.parts), fields, "list each field of %v in this test", of)
 	}
 }
