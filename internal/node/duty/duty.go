@@ -65,8 +65,8 @@ type Primary interface {
 	// must not block. The only error is ErrEnded, which it also gives when no
 	// replica has answered for seconds, although the epoch may go on.
 	Pass(release func(durable wal.LSN, err error))
-	// Led reports whether it is sure that no later epoch had served anyone by a past moment.
-	// It may block for a round trip to a replica, or for half a second if none answers, but never for a disk.
+	// Led reports whether its lease shows that no later epoch had served anyone by a past moment.
+	// It may block for a round trip to a replica, or for half a second if none answers.
 	Led(at Moment) bool
 	// Throttle is how long writes must gather before they are let in, while replicas
 	// or the change log lag. It is zero otherwise.

@@ -57,3 +57,24 @@ func TestALeasesProbeConfirmsNoLaterRound(t *testing.T) {
 		require.NoError(t, <-verdicts)
 	})
 }
+
+func TestALeaseOutlastsASlowLinkButNotAPause(t *testing.T) {
+	const trip = 60 * time.Millisecond
+	probes := make(chan uint64, 8)
+	g := gate.New(func(number uint64) { probes <- number })
+	answerSlowly := func() (sent duty.Moment) {
+		for len(probes) > 0 {
+			g.Acknowledge(1, gate.Ack{Probe: <-probes})
+		}
+		time.Sleep(trip) // so that a renewal is due
+		g.Led(0)
+		number := <-probes
+		time.Sleep(trip)
+		g.Acknowledge(1, gate.Ack{Probe: number})
+		return duty.Moment(number)
+	}
+	require.False(t, g.Led(answerSlowly()+duty.Moment(trip)), "one slow answer may have waited out a pause")
+	sent := answerSlowly()
+	require.True(t, g.Led(sent+duty.Moment(trip*3/2)))
+	require.False(t, g.Led(sent+duty.Moment(time.Second)))
+}
