@@ -11,6 +11,6 @@
 **Fix.** In a block that may do either, each shard reports digests of the index's keys as soon as it is made, and the router compares those.
 A duplicate gives 0A000, as any violation across shards does in a block, since a handler might have caught it.
 
-**Cost.** Such a block reads the table once more for each new index. If a shard has more than its share of 500,000 keys, or has not been migrated, the block is refused if the index is gone at its end.
+**Cost.** Such a block reads the table once more for each new index. If a shard has more than its share of 500,000 keys, or has not been migrated, or row security is forced on the table, the block is refused if the index is gone at its end.
 
 **Test.** `TestSpanningConstraints/unique_definitions`.

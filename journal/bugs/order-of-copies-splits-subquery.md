@@ -50,7 +50,7 @@ Each shard's value is one that PostgreSQL could give. A refusal would stop every
 **Fix for the second, in a statement's own text.** An independent tester of the known list showed in release 0.3.0 that this difference is a wrong answer. On several shards, such a subquery's sums now take their inputs in the order of their values, and `max` and `min` in that of their text, unless the proof above spares them.
 Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, and leaves policies alone. It costs a sort, and such a `max` uses no index.
 
-**Fix for sums in views and policies.** `CREATE VIEW`, `CREATE POLICY` and `ALTER POLICY` give such a sum that order before it is stored, which `pg_views` and `pg_policies` show. It costs a sort.
+**Fix for sums in views and policies.** `CREATE VIEW`, `CREATE POLICY` and `ALTER POLICY` give such a sum that order before it is stored, which `pg_views` and `pg_policies` show. It costs a sort, and the position of an error in that DDL is one in the longer text.
 `TestOnlyDoubtfulSumsOfCopiesAreStoredWithAnOrder` checks the text.
 
 **Not taken.** A stored `max` with an order would lose its index in every statement, which is how the undone fix failed. Putting a view's query in its place works only for its owner, and changes what `schema.view.column` and its row type mean.
