@@ -28,12 +28,16 @@ const treesSQL = `(
 // XMLConstantsSQL describes each definition with a constant of type xml that has a declaration, which its text may leave out.
 const XMLConstantsSQL = `
 	SELECT format('the %s %s has an XML declaration', type, identity) FROM ` + treesSQL + `, pg_identify_object(catalog, id, 0)
-	WHERE id >= 16384 AND tree COLLATE "C" ~ ':consttype 14[23] [^]}]* 60 63 120 109 108 '`
+	WHERE id >= 16384 AND EXISTS (
+		SELECT FROM regexp_matches(tree COLLATE "C", ':consttype ([0-9]+) [^]}]* 60 63 120 109 108 ', 'g') AS found WHERE ` + holdsXML + `)`
 
-// constantsSQL gives the place of each constant of type xml or xml[], whether it is the latter, and its bytes in decimal.
+// holdsXML is true if a match begins with such a type, at any depth.
+const holdsXML = `found[1] IN (SELECT key FROM json_each((` + InexactTypesSQL + `)) WHERE value ->> 'XML' = 'true')`
+
+// constantsSQL gives the place of each constant that holds xml, whether it does so inside another type, and its bytes in decimal.
 const constantsSQL = `
-	SELECT substring((pg_identify_object(home_catalog, home, 0)).identity FROM '^(?:"[^"]*"|[^"(])+'), field, found[1] = '143', found[2]
-	FROM ` + treesSQL + `, regexp_matches(tree COLLATE "C", ':consttype (14[23]) [^][}]*[[] ([^]]*)', 'g') AS found WHERE id >= 16384`
+	SELECT substring((pg_identify_object(home_catalog, home, 0)).identity FROM '^(?:"[^"]*"|[^"(])+'), field, found[1] <> '142', found[2]
+	FROM ` + treesSQL + `, regexp_matches(tree COLLATE "C", ':consttype (14[23]|[0-9]{5,}) [^][}]*[[] ([^]]*)', 'g') AS found WHERE id >= 16384 AND ` + holdsXML
 
 // printedConstant is a literal in the statements of an object, and in the default of one of its columns if that is named.
 type printedConstant struct{ object, column, literal string }
@@ -70,7 +74,7 @@ func (w *dumper) listConstants(ctx context.Context) error {
 }
 
 func (w *dumper) nameLostDeclaration(object string) {
-	fmt.Fprintf(w.Progress, "%s has an XML declaration that a dump may lose. Write that constant as '...'::text::xml, or as an ARRAY of those\n", object)
+	fmt.Fprintf(w.Progress, "%s has an XML declaration that a dump may lose. Write that constant as '...'::text::xml, or as an ARRAY or a ROW of those\n", object)
 }
 
 // withWholeConstants takes one of pg_dump's statements, whose first qualified name is that of its object.

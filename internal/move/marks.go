@@ -14,6 +14,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // A load records a mark of each table that it fills, by which a later run knows that the table has not been emptied.
@@ -34,12 +35,12 @@ const (
 		LEFT JOIN pg_catalog.pg_constraint ON conrelid = attrelid AND contype = 'p' AND ` + anyTrigger + `
 		WHERE attrelid = pg_catalog.to_regclass(%[1]s) AND attnum > 0 AND NOT attisdropped AND coalesce(attnum = ANY (conkey), true)`
 
-	// storageSQL gives a table's oldest file on shard 0, and its columns' types.
+	// storageSQL gives a table and its partitions, each with its name, its OID and file on shard 0, and the table's types.
 	storageSQL = `
-		SELECT (SELECT pg_catalog.min(relfilenode)::pg_catalog.int8 FROM pg_catalog.pg_class WHERE relfilenode <> 0
-				AND oid IN (SELECT named UNION ALL SELECT relid FROM pg_catalog.pg_partition_tree(named))),
+		SELECT c.oid::pg_catalog.regclass::pg_catalog.text, CASE WHEN relfilenode <> 0 THEN pg_catalog.concat(c.oid, ':', relfilenode) END,
 			ARRAY(SELECT pg_catalog.format_type(atttypid, atttypmod) FROM pg_catalog.pg_attribute WHERE attrelid = named AND attnum > 0 ORDER BY attnum)::pg_catalog.text
-		FROM pg_catalog.to_regclass(%s) AS named`
+		FROM pg_catalog.to_regclass(%s) AS named, pg_catalog.pg_class c
+		WHERE c.oid = ANY (named::pg_catalog.oid || ARRAY(SELECT relid::pg_catalog.oid FROM pg_catalog.pg_partition_tree(named)))`
 )
 
 type mark struct {
@@ -52,14 +53,14 @@ type mark struct {
 	// values has a condition for each of a sample of them. With own, those are the dump's, and so none of an older row.
 	values string
 	own    bool
-	// file and types are those of storageSQL.
-	file, types string
+	// files and types are those of storageSQL.
+	files, types string
 }
 
 // filling is a table for which the dump has had rows.
 type filling struct {
-	// name has the schema, and entrance is the table in which the rows are to be found.
-	name, entrance string
+	// name has the schema.
+	name string
 	// steps counts its steps, and unseen those before which it seemed to be empty.
 	steps, unseen uint
 	// mark is nil if the ledger has none.
@@ -90,15 +91,11 @@ func (s *steps) fillingOf(ctx context.Context, st *statement) (*filling, error) 
 		}
 	}
 	if s.filled[name] == nil {
-		entrance, err := s.worker.value(ctx, "SELECT "+fmt.Sprintf(entranceSQL, "pg_catalog.to_regclass("+pgsql.Literal(name)+")"))
-		if unlessRefused(err) != nil {
+		m, err := s.readMark(ctx, name)
+		if err != nil {
 			return nil, err
 		}
-		t := &filling{name: name, entrance: cmp.Or(entrance, name)}
-		if t.mark, err = s.readMark(ctx, name); err != nil {
-			return nil, err
-		}
-		s.filled[name] = t
+		s.filled[name] = &filling{name: name, mark: m}
 	}
 	s.named[written] = s.filled[name]
 	return s.named[written], nil
@@ -107,6 +104,9 @@ func (s *steps) fillingOf(ctx context.Context, st *statement) (*filling, error) 
 // markAhead comes before a table's first step, in case the load is killed just after that.
 func (s *steps) markAhead(ctx context.Context, t *filling, st *statement) error {
 	values, err := s.listedRows(ctx, t, st)
+	if st.entered { // they may belong in another partition
+		values = ""
+	}
 	m := mark{change: s.lastChange, values: values, own: values != ""}
 	if err == nil {
 		err = s.measure(ctx, s.worker, t, &m)
@@ -114,7 +114,7 @@ func (s *steps) markAhead(ctx context.Context, t *filling, st *statement) error 
 	if err != nil {
 		return unlessRefused(err)
 	}
-	m.before, m.rows, m.versions = m.rows, m.rows+1, ""
+	m.before, m.rows, m.versions = m.rows, terse.Choose(st.entered, m.rows, m.rows+1), ""
 	return s.writeMark(ctx, t, m)
 }
 
@@ -185,19 +185,24 @@ func (s *steps) takeMark(ctx context.Context, reader *client, t *filling, m mark
 	return s.writeMark(ctx, t, m)
 }
 
-// measure sets a mark's rows, versions, file and types.
+// measure sets a mark's rows, versions, files and types.
 func (s *steps) measure(ctx context.Context, reader *client, t *filling, m *mark) error {
-	read, err := reader.table(ctx, fmt.Sprintf("SELECT xmin, zoneproof.this_shard() FROM %s LIMIT %d", t.entrance, mostMarkedRows))
+	read, err := reader.table(ctx, fmt.Sprintf("SELECT xmin, zoneproof.this_shard() FROM %s LIMIT %d", t.name, mostMarkedRows))
 	versions := map[string]bool{}
 	for _, row := range read {
 		versions[fmt.Sprintf("xmin = '%s' AND zoneproof.this_shard() = %s", row[0], row[1])] = true
 	}
 	m.rows, m.versions = len(read), strings.Join(spread(slices.Sorted(maps.Keys(versions))), " OR ")
 	if pgsql.State(err) != "" || m.rows == mostMarkedRows && !m.own { // a view has no versions
-		m.rows, err = reader.count(ctx, t.entrance)
+		m.rows, err = reader.count(ctx, t.name)
 	}
-	if err == nil {
-		m.file, m.types, err = reader.storage(ctx, t.entrance)
+	if err != nil {
+		return err
+	}
+	stored, err := reader.table(ctx, fmt.Sprintf(storageSQL, pgsql.Literal(t.name)))
+	m.files = ""
+	for _, row := range stored {
+		m.files, m.types = m.files+" "+row[1], row[2]
 	}
 	return err
 }
@@ -209,7 +214,7 @@ func (s *steps) storedValues(ctx context.Context, reader *client, t *filling) (s
 		return "", err
 	}
 	digest := "pg_catalog.md5(ROW(" + columns + ")::pg_catalog.text)"
-	rows, err := reader.table(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT %d", digest, t.entrance, samples))
+	rows, err := reader.table(ctx, fmt.Sprintf("SELECT %s FROM %s LIMIT %d", digest, t.name, samples))
 	if len(rows) == 0 || err != nil {
 		return "", unlessRefused(err)
 	}
@@ -225,6 +230,16 @@ func (m *mark) holds(ctx context.Context, reader *client, table string) (bool, e
 	if m.rows == 0 {
 		return true, nil
 	}
+	renewed, all, err := m.newFiles(ctx, reader, table)
+	for i := 0; i < len(renewed) && !all && err == nil; i++ { // it may be a TRUNCATE of a partition whose versions were not read
+		var filled bool
+		if filled, err = reader.hasRow(ctx, renewed[i], "true"); !filled {
+			return false, err
+		}
+	}
+	if err != nil {
+		return false, err
+	}
 	kept, err := reader.hasRow(ctx, table, cmp.Or(m.versions, "false"))
 	switch {
 	case err != nil || kept && m.before == 0:
@@ -239,15 +254,30 @@ func (m *mark) holds(ctx context.Context, reader *client, table string) (bool, e
 	if kept || rows < m.rows || err != nil {
 		return kept && (rows > m.before || rows >= m.rows), err
 	}
-	// No version is left, as after an UPDATE of every row, or a change of a column's type. Neither loses a row, and only the latter makes a new file.
-	file, types, err := reader.storage(ctx, table)
-	if err != nil || file != m.file && types == m.types {
-		return false, err
+	// No version is left, as after an UPDATE of every row, or a change of a column's type. Neither loses a row, or has newFiles.
+	if all {
+		return false, nil
 	}
 	if m.versions == "" { // its first step may be in only in part
 		return reader.hasValues(ctx, table, m.values, 1)
 	}
 	return reader.hasValues(ctx, table, m.values, 1+strings.Count(m.values, nextSample))
+}
+
+// newFiles lists the table, or those of its partitions, that have had another file since the mark, unless a column's type has changed.
+func (m *mark) newFiles(ctx context.Context, reader *client, table string) (names []string, all bool, _ error) {
+	stored, err := reader.table(ctx, fmt.Sprintf(storageSQL, pgsql.Literal(table)))
+	marked := map[string]string{}
+	for pair := range strings.FieldsSeq(m.files) {
+		id, file, _ := strings.Cut(pair, ":")
+		marked[id] = file
+	}
+	for _, row := range stored {
+		if id, file, _ := strings.Cut(row[1], ":"); marked[id] != "" && marked[id] != file && row[2] == m.types {
+			names = append(names, row[0])
+		}
+	}
+	return names, len(names) > 0 && len(names) == len(marked), err
 }
 
 func (c *client) hasRow(ctx context.Context, table, condition string) (bool, error) {
@@ -272,20 +302,12 @@ func (c *client) count(ctx context.Context, table string) (int, error) {
 	return strconv.Atoi(count)
 }
 
-func (c *client) storage(ctx context.Context, table string) (file, types string, _ error) {
-	rows, err := c.table(ctx, fmt.Sprintf(storageSQL, pgsql.Literal(table)))
-	if err != nil {
-		return "", "", err
-	}
-	return rows[0][0], rows[0][1], nil
-}
-
 func (s *steps) writeMark(ctx context.Context, t *filling, m mark) error {
 	t.mark = &m
 	name := pgsql.Literal(t.name)
 	return s.insist(ctx, func() error {
 		return s.exec(ctx, fmt.Sprintf("DELETE FROM zoneproof_load.marks WHERE name = %s; INSERT INTO zoneproof_load.marks VALUES (%[1]s, %d, %d, %d, %t, %s)",
-			name, m.change, m.before, m.rows, m.own, listed([]string{m.versions, m.values, m.file, m.types}, pgsql.Literal)))
+			name, m.change, m.before, m.rows, m.own, listed([]string{m.versions, m.values, m.files, m.types}, pgsql.Literal)))
 	})
 }
 
@@ -293,12 +315,12 @@ func (s *steps) readMark(ctx context.Context, name string) (*mark, error) {
 	if s.count >= s.earlier.lastStep { // any would be that of a step which failed
 		return nil, nil
 	}
-	rows, err := s.table(ctx, `SELECT pg_catalog.concat_ws(' ', change, before, "rows", own), versions, "values", file, types
+	rows, err := s.table(ctx, `SELECT pg_catalog.concat_ws(' ', change, before, "rows", own), versions, "values", files, types
 		FROM zoneproof_load.marks WHERE name = `+pgsql.Literal(name))
 	if len(rows) == 0 || err != nil {
 		return nil, err
 	}
-	m := &mark{versions: rows[0][1], values: rows[0][2], file: rows[0][3], types: rows[0][4]}
+	m := &mark{versions: rows[0][1], values: rows[0][2], files: rows[0][3], types: rows[0][4]}
 	_, err = fmt.Sscan(rows[0][0], &m.change, &m.before, &m.rows, &m.own)
 	return m, err
 }
@@ -314,6 +336,11 @@ func unlessRefused(err error) error {
 // mayChangeRows is true of a statement after which a table's rows may be gone, or have other versions.
 func (st *statement) mayChangeRows() bool {
 	if block := st.tree.GetDoStmt(); block != nil && len(st.others) == 0 && onlyDefines(block) {
+		return false
+	}
+	if len(st.others) == 0 && slices.ContainsFunc([]string{"relation", "attribute"}, func(kind string) bool {
+		return st.tokens.begin("SELECT", "*", "FROM", "pg_catalog", ".", "pg_restore_"+kind+"_stats")
+	}) {
 		return false
 	}
 	rewrites := []pg.AlterTableType{pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_SetExpression}

@@ -27,6 +27,7 @@ func TestADumpKeepsWhatItsTextLeavesOut(t *testing.T) {
 			CHECK (x::text <> E'\n<a/>'::xml::text), many xml[] DEFAULT '{"<?xml version=''1.0''?><a/>"}');
 		CREATE TABLE heirs () INHERITS (notes); ALTER TABLE heirs ALTER plain SET DEFAULT '<?xml version="1.0"?><a/>';
 		CREATE FUNCTION pair(a xml DEFAULT '<?xml version="1.0"?><f/>') RETURNS text RETURN a::text || '<?xml version="1.0"?><g/>'::xml::text;
+		CREATE TYPE page AS (body xml); CREATE TABLE books (cover page DEFAULT '("<?xml version=''1.0''?><a/>")');
 		CREATE VIEW forms AS SELECT '<?xml version="1.0"?><v/>'::xml AS v;
 		CREATE VIEW twins AS SELECT '<?xml version="1.0"?><t/>'::xml AS declared, '<t/>'::xml AS plain`,
 		"INSERT INTO carts VALUES (1, 1); INSERT INTO orders VALUES (1, 1)")
@@ -42,6 +43,7 @@ func TestADumpKeepsWhatItsTextLeavesOut(t *testing.T) {
 	assert.Equal(s, before, constants())
 	assert.Equal(s, "2", s.value("SELECT num_nulls(a, b)::text FROM ONLY notes"))
 	s.do("INSERT INTO notes (x, form) VALUES ('<a/>', '<no/>')") // which the checks would refuse
+	assert.Contains(s, said.String(), "public.books has an XML declaration")
 	for object, query := range map[string]string{"notes": "SELECT many[1]::text FROM heirs", "twins": "SELECT declared::text FROM twins"} {
 		assert.Contains(s, said.String(), "public."+object+" has an XML declaration")
 		s.Run("the constant of "+object, func(t *testing.T) {

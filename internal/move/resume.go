@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // The ledger outlives a TRUNCATE or a DROP of the tables that it speaks of. So a load that
@@ -40,7 +42,7 @@ type loss struct {
 	table *filling
 	// change is that of the mark which showed it.
 	change int
-	// word must be in the text of a statement that is to explain it.
+	// word, if set, is the name of the table, which a statement must have to explain it.
 	word string
 }
 
@@ -54,9 +56,18 @@ func (e *earlierLoad) emptied() error {
 // excuse takes a step that may have changed rows, which no earlier mark allows for.
 func (e *earlierLoad) excuse(st *statement, step int) {
 	e.losses = slices.DeleteFunc(e.losses, func(l loss) bool {
-		l.table.checked = l.change >= step || !strings.Contains(strings.ToLower(st.sql), l.word)
+		l.table.checked = l.change >= step || l.word != "" && !st.mayEmpty(l.word)
 		return !l.table.checked
 	})
+}
+
+// mayEmpty is true of a statement that names a table, unless it is a plain query.
+func (st *statement) mayEmpty(name string) bool {
+	if query := st.tree.GetSelectStmt(); query != nil && query.GetWithClause() == nil && len(st.others) == 0 && !strings.HasPrefix(st.sql, "SELECT zoneproof.") {
+		return false
+	}
+	named, _ := regexp.MatchString(`(?i)(^|\W)`+regexp.QuoteMeta(name)+`(\W|$)`, st.sql) // it fails only for a name that is not UTF-8
+	return named
 }
 
 func (s *steps) openLedger(ctx context.Context) error {
@@ -102,11 +113,11 @@ func (s *steps) checkEarlier(ctx context.Context, t *filling, st *statement) (er
 	var found bool
 	lost := loss{error: fmt.Errorf("line %d: %s\n  %w", st.line, st.title(), errEmptied), table: t, change: s.lastChange}
 	if t.checked = true; t.mark == nil || t.mark.change < s.lastChange {
-		found, err = s.worker.hasRow(ctx, t.entrance, "true")
+		found, err = s.worker.hasRow(ctx, terse.Choose(st.entered, s.entrances[st.tokens[1:].name().String()], t.name), "true")
 	} else {
 		lost.change = t.mark.change
-		if found, err = t.mark.holds(ctx, s.worker, t.entrance); err == nil {
-			lost.word = strings.ToLower(st.filledRelation().GetRelname())
+		if found, err = t.mark.holds(ctx, s.worker, t.name); err == nil {
+			lost.word = st.filledRelation().GetRelname()
 			lost.error = fmt.Errorf("%w\n  If you have only changed them, run DELETE FROM zoneproof_load.marks WHERE name = %s", lost.error, pgsql.Literal(t.name))
 		}
 	}

@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -74,6 +75,29 @@ func (s site) changedMeanwhile(kind, rows, whole string) {
 		}
 		s.do("DELETE FROM zoneproof_load.steps")
 	}
+}
+
+func (s site) partlyEmptiedMeanwhile() {
+	const stops = "SELECT 1 / 0;" + endOfDump
+	const days = "COPY public.%s (k) FROM stdin;\n2020-01-01\n2020-01-02\n2020-01-03\n2020-01-04\n2020-01-05\n2020-01-06\n\\.\n"
+	s.do(`CREATE TABLE days (k date) PARTITION BY HASH (k); CREATE TABLE even PARTITION OF days FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE odd PARTITION OF days FOR VALUES WITH (MODULUS 2, REMAINDER 1)`)
+	for _, rows := range []string{fmt.Sprintf(days+days, "odd", "even"), fmt.Sprintf(days, "days")} {
+		require.ErrorContains(s, s.load(rows+stops), "division by zero")
+		s.do("VACUUM FULL odd")
+		require.ErrorContains(s, s.load(rows+stops), "division by zero")
+		s.do("TRUNCATE odd")
+		assert.ErrorContains(s, s.load(rows+stops), "they are gone", rows)
+		s.do("TRUNCATE days; DELETE FROM zoneproof_load.steps")
+	}
+
+	// The loader doesn't read another role's table, and so can't follow its script's changes.
+	s.do("CREATE ROLE stocker; GRANT stocker TO CURRENT_USER; GRANT ALL ON SCHEMA public TO stocker")
+	defer s.do("DROP SCHEMA public, zoneproof_load CASCADE; DROP ROLE stocker")
+	const owned = "CREATE TABLE public.stock (k int);\nALTER TABLE public.stock OWNER TO stocker;\nINSERT INTO public.stock VALUES (1);\nSELECT 'stock';\n" + stops
+	require.ErrorContains(s, s.load(owned), "division by zero")
+	s.do("TRUNCATE stock")
+	assert.ErrorContains(s, s.load(owned), "they are gone")
 }
 
 func (s site) resumedUnharmed() {

@@ -29,6 +29,7 @@ func TestScriptsKeepTheData(t *testing.T) {
 		{"a sequence that only a trigger draws from", site.sequenceOfATrigger},
 		{"rows that no COPY into several shards takes", site.rowsForOneShardAtATime},
 		{"a table that is emptied between two runs", site.emptiedMeanwhile},
+		{"a partition or another role's table that is emptied between two runs", site.partlyEmptiedMeanwhile},
 		{"a table that keeps its rows between two runs", site.resumedUnharmed},
 	} {
 		t.Run(c.name, func(t *testing.T) {

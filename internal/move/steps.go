@@ -29,7 +29,7 @@ const (
 		CREATE TABLE IF NOT EXISTS zoneproof_load.salt (one boolean PRIMARY KEY, salt text NOT NULL);
 		CREATE TABLE IF NOT EXISTS zoneproof_load.loans (number bigint PRIMARY KEY, undo text NOT NULL);
 		CREATE TABLE IF NOT EXISTS zoneproof_load.marks (
-			name text PRIMARY KEY, change bigint, before bigint, "rows" bigint, own boolean, versions text, "values" text, file text, types text);
+			name text PRIMARY KEY, change bigint, before bigint, "rows" bigint, own boolean, versions text, "values" text, files text, types text);
 		ALTER TABLE zoneproof_load.marks ENABLE ROW LEVEL SECURITY;
 		ALTER TABLE zoneproof_load.salt ENABLE ROW LEVEL SECURITY; ALTER TABLE zoneproof_load.loans ENABLE ROW LEVEL SECURITY; END $$` // whatever the default privileges
 	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"

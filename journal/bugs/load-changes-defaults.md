@@ -9,7 +9,7 @@
 **Fix.** A dump drops those defaults again. It takes each `xml` constant's bytes from the stored tree, and puts them in place of the literal that they print as, in the statements of that object (`move/constants.go`).
 `load --follow` stops before it applies anything, and names the constant. Written as `'...'::text::xml`, that moves whole.
 
-**Still open.** A dump names the object, and loses the declaration, in two cases. Two of its constants differ only in that, and are not two columns' defaults: nothing says which literal is which. Or the constant is an array, for which no fix was built.
+**Still open.** A dump names the object, and loses the declaration, in two cases. Two of its constants differ only in that, and are not two columns' defaults: nothing says which literal is which. Or the constant is an array or a row, for which no fix was built.
 
 **Cost.** Two queries of the catalogs, and one for each such constant.
 

@@ -27,7 +27,7 @@ An independent reviewer found two faults in the fix. A key whose operator is in 
 
 **Still open.**
 
-- A dump by a release up to 0.3.0 names its owners only at its end, which a load from a pipe can't see. Its code runs as the loader.
+- A dump by a release up to 0.3.0 names its owners only at its end, and its code runs as the loader. To read ahead for them would copy each such dump from its pipe to a disk, and could refuse one that loads today. That was not built.
 - So does that of tables which were there before the load, as for any client that writes them. A deputy would change what they store, such as a default of `current_user`.
 - A statement that joins two owners' tables can run both's code with the rights of both: attaching a partition, inheriting, or adding a foreign key to a table that is partitioned by an expression. So does a `COPY` into a tree of partitions by hash. PostgreSQL has no other way to do those.
 - `--check` folds expressions as the loader, in a transaction that loads no row and is rolled back.
