@@ -21,7 +21,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 16 | Replicas showed half of a transaction | [Fixed](../bugs/replicas-show-half-a-transfer.md), but some blocks get 40001 |
 | 17 | Two commits show in two orders | [Open](../bugs/concurrent-commits-in-two-orders.md). A prototype was measured, and not finished |
 | 18 | A replica's block grows stale | [No fix is possible](../bugs/replicas-block-grows-stale.md) |
-| 19 | A writer reads stale rows on a fenced primary | [Fixed](../bugs/fenced-writer-reads-stale-rows.md), by a lease, except for 0.4 s on slow links, which needs clocks of about the same rate |
+| 19 | A writer reads stale rows on a fenced primary | [Fixed](../bugs/fenced-writer-reads-stale-rows.md), except for 0.4 s on slow links, by a lease that needs clocks of about the same rate |
 | 20 | Serials fall between routers | [No fix is possible](../bugs/serials-fall-between-routers.md) that keeps promise A4 |
 | 21 | Serials fell in dynamic SQL | [Fixed](../bugs/serial-falls-in-dynamic-sql.md) |
 | 22 | `AFTER` triggers draw out of order | [Partly](../bugs/after-triggers-draw-out-of-order.md). Fixed for an `INSERT` of up to 200 runs of rows |
