@@ -25,7 +25,7 @@ An independent tester found that the first version of this missed a partition, a
 **What a mark can't tell.** To delete every row and store as many, with the whole sample among them, is the same as to update them all. Rows that were deleted from a table that keeps some stay deleted, as they would after the load. That includes a partition's, if the dump names only the root and the partition was not left truncated. A table that the role can't read is not checked.
 
 **Cost.** Each table's first batch overlaps no later one. On three crowded cores, 100 tables of 20,000 rows took 38 s in place of 30 s. In CSV or under a trigger, a table's rows are counted a few times.
-If every marked row is updated between two runs, the load may have to be told to go on.
+If every marked row is updated between two runs, or one empty partition is rewritten under a dump that names only the root, the load may have to be told to go on.
 
 **Tests.** The subtests of `TestScriptsKeepTheData` that end in `between_two_runs`.
 An independent reviewer found that of an emptied table stricter than its earlier forms, whose expected failures are now checks, and saw it fail when a mark no longer looked for its sample.
