@@ -19,7 +19,7 @@ const ledger = "../node/gate/tally.go"
 // or the model of the driver.
 var mutations = []struct{ name, file, from, to string }{
 	{"1 release without a flush", ledger, "ack.Flushed >= round.Reach &&", ""},
-	{"1 release without confirming the epoch", ledger, "&& (round.Barrier || ack.Probe >= round.Number)", ""},
+	{"1 release without confirming the epoch", ledger, "&& (round.Barrier || ack.Probe >= round.Probe)", ""},
 	{"2 waiters outlive their epoch", "sim_serve_test.go", "n.waiters = nil", "for i := range n.waiters { n.waiters[i].round = 1 }"},
 	{"5 vote twice", "vote.go", "p.last.Epoch <= m.state.Epoch {", "p.last.Epoch < m.state.Epoch {"},
 	{"5 vote before settling", "vote.go", "backs && p.last.is(Settled)", "backs"},

@@ -274,6 +274,9 @@ const (
 	AsksUndrawn
 )
 
+// PlainWrite has the flags that an ordinary insert with a serial carries.
+const PlainWrite = Writes | Draws | AsksUndrawn
+
 // End says what follows a request's steps.
 type End uint8
 

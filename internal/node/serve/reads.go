@@ -88,7 +88,7 @@ func (s *Server) isTame(r *wire.Request) bool {
 	tame := func(j *inert.Judge, sql string) bool {
 		return setsHarmlessly(code, sql) || j.Tame(sql) || lockStep.MatchString(sql)
 	}
-	return len(r.Steps) == 0 || (flagsOf(r.Steps)&^(wire.Writes|wire.Draws|wire.NoSnapshot) == 0 && s.allSteps(r, tame))
+	return len(r.Steps) == 0 || (flagsOf(r.Steps)&^(wire.PlainWrite|wire.NoSnapshot) == 0 && s.allSteps(r, tame))
 }
 
 func (s *Server) allSteps(r *wire.Request, pass func(*inert.Judge, string) bool) bool {

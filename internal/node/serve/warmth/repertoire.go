@@ -77,7 +77,7 @@ func (t *Tally) Sample(role string, steps []wire.Step, shapeOf func(*wire.Step) 
 	}
 	for i := range steps {
 		step := &steps[i]
-		if step.SQL == "" || len(step.SQL) > commonBytes || step.Flags&^(wire.Writes|wire.Draws) != 0 {
+		if step.SQL == "" || len(step.SQL) > commonBytes || step.Flags&^wire.PlainWrite != 0 {
 			continue
 		}
 		id := kind{role, shapeOf(step)}
