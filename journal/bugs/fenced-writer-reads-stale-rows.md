@@ -30,3 +30,4 @@ A transaction of three statements on one hot row ran 555 and 537 times a second 
 If even the nearer replica's round trip is over 400 ms, most statements wait for it.
 
 **Tests.** `TestFencingCoversOpenSessions`, `TestAFencedPrimaryGivesAWriterNoRows` and those of `gate/lease_test.go`. None is quick enough to strike within the winner's 50 ms.
+`TestALeaseOutlastsASlowLinkButNotAPause/nor_a_winner's_wait` is expected to fail.

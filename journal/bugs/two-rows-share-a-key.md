@@ -17,7 +17,8 @@ so a copy kept it for good. It was undone.
 **Not chosen.** A copy files a row under the key in `after`, so to change `key` alone would leave rows that no delete finds. To refuse such values would stop ordinary inserts.
 To change only a value that has a twin needs a hidden unique index.
 
-**Cost.** In exact columns, those values are not what `to_jsonb` gives. To add a key that can blur to a table with rows sets `rows_changed`.
+**Cost.** In exact columns, those values are not what `to_jsonb` gives. An independent tester of the fix noted that the clients' contract asks for that in `after`.
+The fix was kept, since such a key can't both be spelled so and tell two rows apart, and a copy would lose one. To add a key that can blur to a table with rows sets `rows_changed`.
 After a rollback to 0.3.0, a copy of such a value's row needs a new snapshot.
 
 **Still open.** A key from before the upgrade keeps its spelling, until it is dropped and added again. To change it unasked would cost each consumer of such a table a snapshot.

@@ -36,6 +36,7 @@ But the reset that follows a failure runs the same check, and the node closes a 
 It does so as the child's owner, in a block that is rolled back. A first version missed rows under `FORCE ROW LEVEL SECURITY`.
 
 **Limits.** A key is passed over if that would run another owner's code in the reference table, or if the child's owner can't use its schema.
+An independent tester of the fix showed that a `NOT VALID` key is too. Its lost cascade can't be told from the orphans that it allows.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already, and on that shard all that refer to it.
 Until then, a failed read of a doubted copy costs a backend, and a statement whose tables the router doesn't list gets 0A000 in the place of an error of its rows or its code.

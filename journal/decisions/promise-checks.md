@@ -572,3 +572,25 @@ It ran the twelfth's load and checker on most of the fixes for 0.3.1. No data wa
 | 113 power cuts and 27 vouches | 33,408 | Nothing broke |
 | Wrong clocks, with other faults | 67,122 | [A node crashed](../bugs/write-after-a-clocks-error-crashes-the-node.md), and [`now()` fell](../bugs/time-went-back-after-a-recovered-commit.md) |
 | `dev chaos --door --seed 5531 --rate 300`, with 106 faults | | Nothing broke |
+
+## A fourteenth tester's check, on a4fc9b35
+
+Of 278 promises and limits, 166 held, 51 were broken by known bugs, and 61 were not checked. It found no new bug in 487,581 transactions under 207 faults, which included real power cuts of the nodes' file systems.
+It loosened its checker ten times after a flag. The next tester judged six of those too wide, and tightened them.
+
+## A fifteenth tester's check, on a9106be5
+
+A model that wrote none of the product staged what had been left out. **208 held, 58 were broken, and 12 were not checked.** One that held, and 24 that were broken, keep the last check's verdict. 18 are broken on the manual's own word.
+
+No live write was lost in 534,211 transactions under 184 faults. Those had 115 steps of moves, 156 changes of clocks, and 317 power cuts of single disks, which tore 21,368 pages. The checker found all 59 planted lies.
+It allows a door to close a session that has a held cursor, and a restore under a wrong clock to miss its moment by 10 s. It also let the fall of `now()` pass, once that was found.
+
+| Verdict | Ids |
+|---|---|
+| Broken by a new bug, since fixed | M1, X8: a replica's fast clock [kept acknowledged writes out of a restore](../bugs/restore-depends-on-clocks.md). I10: `now()` fell at a clock's step. F2, X19: [a second vouch lowered positions](../bugs/second-vouch-lowers-positions.md) |
+| Broken by a [known issue](../../README.md#known-issues) or limit of that commit | B6, C1, C8, F6, H1, H3, H4, H7, H22, J4, K2, L8, L9, L15, M2, X1, and 37 of the aims and limits in parts W and Y |
+| Not checked | E16, J10, J12, J15, K9 to K11, L12, W24, X4, Y16, Y17 |
+
+Parts X and Y are not in the manual's list. They are a reviewer's, of further promises and of documented limits.
+
+The eight cases of access were also run on clusters that release 0.3.0 had made. All were right after the upgrade, and none before it.

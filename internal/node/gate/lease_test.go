@@ -2,12 +2,14 @@ package gate_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/wal"
@@ -77,4 +79,12 @@ func TestALeaseOutlastsASlowLinkButNotAPause(t *testing.T) {
 	sent := answerSlowly()
 	require.True(t, g.Led(sent+duty.Moment(trip*3/2)))
 	require.False(t, g.Led(sent+duty.Moment(time.Second)))
+
+	t.Run("nor a winner's wait", func(t *testing.T) {
+		var overlap error
+		if g.Led(sent + duty.Moment(gate.Succession)) {
+			overlap = errors.New("the lease holds when a winner may serve")
+		}
+		knownbug.Expect(t, "fenced-writer-reads-stale-rows", overlap, "a winner may serve")
+	})
 }
