@@ -209,7 +209,6 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty, own *session) {
 		run("help a peer make its slot", t.nudge)
 		run("end the writes that hold up a second slot", t.hasten)
 		run("bound the WAL that the slot holds", t.brake)
-		run("note the peers' releases", t.followReleases)
 	}
 }
 

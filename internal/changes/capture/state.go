@@ -27,8 +27,6 @@ type state struct {
 	Consumers int
 	// HoldsRows is always set. The previous release takes a peer without it for an older one, and changes its lines.
 	HoldsRows bool
-	// ExactKeys is always set. Earlier releases don't say, and their decoders know of no exact column.
-	ExactKeys bool
 }
 
 func (s state) hasLog() bool { return s.Flushed != changes.Position{} }
@@ -79,7 +77,7 @@ type board struct {
 }
 
 func newBoard() *board {
-	return &board{view: view{own: state{HoldsRows: true, ExactKeys: true}}, changed: make(chan struct{})}
+	return &board{view: view{own: state{HoldsRows: true}}, changed: make(chan struct{})}
 }
 
 func (b *board) read() (view, <-chan struct{}) {

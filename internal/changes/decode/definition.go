@@ -22,8 +22,6 @@ type definition struct {
 	Name    string
 	Columns []definedColumn
 	Key     []string
-	// Exact numbers the columns in which no two values may read the same.
-	Exact []int
 	// Deferrable says that rows may share a Key until their transaction ends.
 	Deferrable bool
 	// Copy marks a reference table on any shard but 0, whose stream alone has its rows.
@@ -35,7 +33,6 @@ type definition struct {
 
 type definedColumn struct {
 	changes.Column
-	Number    int
 	OID       uint32
 	Generated bool
 }
@@ -111,16 +108,8 @@ type layout struct {
 // layout is for rows that arrive with these fields.
 func (d *definition) layout(fields []field) *layout {
 	l := &layout{name: renderString(nil, []byte(d.Name)), columns: d.Shapes.columns(fields)}
-	index := func(name string) int { return slices.IndexFunc(fields, func(f field) bool { return f.Name == name }) }
-	for _, c := range d.Columns {
-		if slices.Contains(d.Exact, c.Number) {
-			if i := index(c.Name); i >= 0 {
-				l.columns[i].render = d.Shapes.exactRenderer(fields[i].Type)
-			}
-		}
-	}
 	for _, name := range d.Key {
-		if i := index(name); i >= 0 {
+		if i := slices.IndexFunc(fields, func(f field) bool { return f.Name == name }); i >= 0 {
 			l.key = append(l.key, l.columns[i])
 		}
 	}

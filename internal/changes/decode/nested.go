@@ -92,15 +92,13 @@ func arrayRenderer(element renderer, delimiter string) renderer {
 
 func (all shapes) compositeRenderer(fields []field) renderer {
 	columns := all.columns(fields)
-	return func(out, text []byte) []byte { return renderObject(out, columns, fieldsOf(text, len(columns))) }
-}
-
-func fieldsOf(text []byte, count int) [][]byte {
-	values := make([][]byte, count)
-	for i := 0; i < len(values) && len(text) > 0; i++ {
-		values[i], text = item(text[1:], ",)", "")
+	return func(out, text []byte) []byte {
+		values := make([][]byte, len(columns))
+		for i := 0; i < len(values) && len(text) > 0; i++ {
+			values[i], text = item(text[1:], ",)", "")
+		}
+		return renderObject(out, columns, values)
 	}
-	return values
 }
 
 // renderHstore stands for the cast to json that the extension brings.

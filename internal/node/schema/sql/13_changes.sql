@@ -115,7 +115,6 @@ BEGIN
             OR EXISTS (SELECT FROM jsonb_each(was -> 'shapes') AS old WHERE NOT (facts -> 'shapes' -> old.key) @> old.value)
             OR coalesce(bool_or(
             zoneproof.own_pg_relation_size(leaf, 'main') > 0 AND (leaf IN (SELECT relid FROM zoneproof.rewritten)
-                OR facts -> 'exact' IS DISTINCT FROM was -> 'exact'
                 OR NOT coalesce(was -> 'leaves' @> id AND zoneproof.looks(facts) @> zoneproof.looks(was), false))), false),
         -- For a type that is not built in, to_jsonb would look for a user's cast.
         'existing', (
@@ -280,9 +279,8 @@ BEGIN
 
     WITH changed AS (
         SELECT id AS relid, last.number AS replaced, last.facts AS was, fresh.facts
-        FROM zoneproof.touched_in('pg_class') AS id
+        FROM zoneproof.touched_in('pg_class') AS id CROSS JOIN zoneproof.table_facts(id) AS fresh (facts)
         LEFT JOIN LATERAL (SELECT number, facts FROM zoneproof.definitions WHERE relid = id AND superseded IS NULL LIMIT 1) AS last ON true
-        CROSS JOIN zoneproof.with_exact_columns(last.facts, zoneproof.table_facts(id)) AS fresh (facts)
         WHERE fresh.facts IS DISTINCT FROM last.facts
             OR EXISTS (SELECT FROM zoneproof.rewritten r WHERE fresh.facts -> 'leaves' @> to_jsonb(r.relid::bigint))
     ), retired AS (
