@@ -24,7 +24,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 19 | A writer reads stale rows on a fenced primary | [Fixed](../bugs/fenced-writer-reads-stale-rows.md), except for 0.4 s on slow links, by a lease that needs clocks of about the same rate |
 | 20 | Serials fall between routers | [No fix is possible](../bugs/serials-fall-between-routers.md) that keeps promise A4 |
 | 21 | Serials fell in dynamic SQL | [Fixed](../bugs/serial-falls-in-dynamic-sql.md) |
-| 22 | `AFTER` triggers draw out of order | [Partly](../bugs/after-triggers-draw-out-of-order.md). Fixed for an `INSERT` of up to 200 runs of rows |
+| 22 | `AFTER` triggers draw out of order | [Partly](../bugs/after-triggers-draw-out-of-order.md). Fixed only for a trigger that does nothing but log, on a table with no foreign key, in an `INSERT` of up to 200 runs of rows |
 | 23 | A subquery gave each shard another value | [Partly](../bugs/order-of-copies-splits-subquery.md) |
 | 24 | A write that reads from other shards fires and draws otherwise | [Fixed](../bugs/skipped-row-misses-its-partners.md) for triggers, and [partly](../bugs/write-draws-before-its-defaults.md) for draws |
 | 25 | A door ran a statement against its own locks | [Fixed](door.md) |

@@ -3,7 +3,9 @@ package differential
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,7 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 	t.Parallel()
 	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
 		"draws of AFTER triggers":    testDrawsOfAfterTriggers,
+		"locks of AFTER triggers":    testLocksOfAfterTriggers,
 		"a block's first snapshot":   testFirstSnapshotOfABlock,
 		"a skipped partner":          testTriggerThatSkipsAPartner,
 		"a subquery's value":         testValueOfASubquery,
@@ -34,26 +37,25 @@ func unlike(want string, got [][]string) error {
 func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
 	keys := keysApart(c)
-	c.must(`CREATE TABLE deeds (k int, n int, id serial, UNIQUE (k, n)); CREATE TABLE annals (k int, n int, seen int, id serial);
+	c.must(`CREATE TABLE deeds (k int, n int, id serial, UNIQUE (k, n)); CREATE TABLE annals (k int, n int CHECK (n <> 13), at timestamptz, deed jsonb, id serial, PRIMARY KEY (k, id));
 		SELECT zoneproof.shard_table('deeds', 'k'); SELECT zoneproof.shard_table('annals', 'k');
 		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-			INSERT INTO annals SELECT new.k, new.n, count(*) FROM deeds WHERE k = new.k;
-			IF new.n = 13 THEN RAISE check_violation; END IF; RETURN NULL; END $$;
+			INSERT INTO annals (k, n, at, deed) VALUES (new.k, new.n, now(), to_jsonb(new)); RETURN NULL; END $$;
 		CREATE TRIGGER record AFTER INSERT ON deeds FOR EACH ROW EXECUTE FUNCTION record()`)
 	const list = "VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4), (KB, 5), (KA, 6), (KA, 7)"
 	logged := func(r request) []string {
 		c.must("DELETE FROM deeds; DELETE FROM annals")
 		r.sql = keys.Replace(r.sql)
 		require.Nil(t, c.do(r).err, r.sql)
-		return c.must("SELECT string_agg(n || '/' || seen, ' ' ORDER BY id) FROM annals")[0]
+		return c.must("SELECT string_agg(n::text, ' ' ORDER BY id) FROM annals")[0]
 	}
 	for _, source := range []string{list, list + " RETURNING n", "SELECT * FROM (" + list + ") AS v", "SELECT * FROM (" + list + ") AS v RETURNING id"} {
 		for _, r := range []request{{}, {extended: true, inBlock: true}} {
 			r.sql = "INSERT INTO deeds " + source
-			assert.Equal(t, []string{"1/4 2/4 3/4 4/3 5/4 6/3 7/3"}, logged(r), source)
+			assert.Equal(t, []string{"1 2 3 4 5 6 7"}, logged(r), source)
 		}
 	}
-	assert.Equal(t, []string{"1/2 2/1 3/2"}, logged(request{sql: "INSERT INTO deeds VALUES (KB, 1), (KA, 2), (KB, 1), (KA, 2), (KB, 3) ON CONFLICT DO NOTHING"}))
+	assert.Equal(t, []string{"1 2 3"}, logged(request{sql: "INSERT INTO deeds VALUES (KB, 1), (KA, 2), (KB, 1), (KA, 2), (KB, 3) ON CONFLICT DO NOTHING"}))
 	assert.Equal(t, [][]string{{"8"}, {"9"}, {"10"}}, c.must(keys.Replace("INSERT INTO deeds VALUES (KB, 8), (KA, 9), (KB, 10) RETURNING n")))
 
 	c.must("BEGIN; SAVEPOINT s")
@@ -64,7 +66,78 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 	c.must("DELETE FROM deeds; DELETE FROM annals")
 	c.must(keys.Replace("INSERT INTO deeds SELECT CASE n % 3 WHEN 0 THEN KB ELSE KA END, n FROM generate_series(100, 500) n"))
 	falls := c.must("SELECT count(*) > 0 FROM (SELECT n < lag(n) OVER (ORDER BY id) AS falls FROM annals) AS logged WHERE falls")
-	knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[f]", falls), "gives [t]")
+	t.Run("in bulk", func(t *testing.T) {
+		knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[f]", falls), "gives [t]")
+	})
+
+	c.must("CREATE OR REPLACE TRIGGER record AFTER UPDATE ON deeds FOR EACH ROW EXECUTE FUNCTION record()")
+	c.must(keys.Replace("DELETE FROM deeds; DELETE FROM annals; INSERT INTO deeds " + list))
+	c.must(keys.Replace("INSERT INTO deeds " + list + " ON CONFLICT (k, n) DO UPDATE SET n = excluded.n"))
+	assert.Equal(t, [][]string{{"1 2 3 4 5 6 7"}}, c.must("SELECT string_agg(n::text, ' ' ORDER BY id) FROM annals"))
+
+	c.must(`CREATE OR REPLACE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		IF new.n > 0 THEN INSERT INTO annals VALUES (new.k, new.n); END IF; RETURN NULL; END $$`)
+	c.must("DELETE FROM annals")
+	c.must(keys.Replace("INSERT INTO deeds VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4) ON CONFLICT (k, n) DO UPDATE SET n = excluded.n"))
+	t.Run("with a condition", func(t *testing.T) {
+		knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
+	})
+}
+
+// An insert whose trigger waits on the first shard must hold no such lock on the second.
+func testLocksOfAfterTriggers(t *testing.T, s servers) {
+	const (
+		logs     = "INSERT INTO @log VALUES (new.k, new.n);"
+		lockRows = "SELECT FROM @totals WHERE k = %s FOR UPDATE"
+	)
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	for name, test := range map[string]struct{ setup, body, hold string }{
+		"totals": {body: logs + "UPDATE @totals SET n = n + 1 WHERE k = new.k;", hold: lockRows},
+		"parent": {setup: "ALTER TABLE @acts ADD FOREIGN KEY (k) REFERENCES @totals", body: logs, hold: lockRows},
+		"logged": {setup: "ALTER TABLE @log ADD FOREIGN KEY (k) REFERENCES @totals", body: logs, hold: lockRows},
+		"unique": {setup: "ALTER TABLE @log ADD UNIQUE (k, n) INCLUDE (id)", body: logs, hold: "INSERT INTO @log VALUES (%s, 1)"},
+	} {
+		sql := func(text string) string { return keys.Replace(strings.ReplaceAll(text, "@", name+"_")) }
+		c.must(sql(loggedActs(test.body) + ";" + test.setup))
+		holder := connect(t, s.URL(0))
+		holder.must(sql("BEGIN; " + fmt.Sprintf(test.hold, "KA")))
+		inserted := connect(t, s.URL(0)).waiting(c, sql("INSERT INTO @acts VALUES (KB, 1), (KA, 1)"))
+		assert.Empty(t, holder.do(request{sql: sql(fmt.Sprintf(test.hold, "KB"))}).Code, name)
+		holder.must("ROLLBACK")
+		assert.Empty(t, <-inserted, name)
+	}
+
+	// DDL waits for another writer on the first shard, and the insert queues behind it.
+	sql := func(text string) string { return keys.Replace(strings.ReplaceAll(text, "@", "plain_")) }
+	c.must(sql(loggedActs(logs)))
+	for _, ddl := range []string{"BEGIN; LOCK @log; COMMIT", "TRUNCATE @log", "ALTER TABLE @log ADD note text", "ALTER SEQUENCE @log_id_seq CACHE 1"} {
+		holder, writer, inserted := connect(t, s.URL(0)), connect(t, s.URL(0)), make(chan string, 1)
+		holder.must(sql("BEGIN; INSERT INTO @log VALUES (KA, 0)"))
+		defined := connect(t, s.URL(0)).waiting(c, sql(ddl))
+		go func() { inserted <- writer.do(request{sql: sql("INSERT INTO @acts VALUES (KB, 1), (KA, 2)")}).Code }()
+		require.Eventually(t, func() bool {
+			return len(inserted) > 0 || len(c.must("SELECT 1 FROM pg_locks, zoneproof.shards() WHERE NOT granted AND locktype = 'relation'")) > 1
+		}, time.Minute, 10*time.Millisecond)
+		holder.must("COMMIT")
+		assert.Empty(t, <-defined, ddl)
+		assert.NotEqual(t, "40P01", <-inserted, ddl)
+	}
+
+	// An insert that fires no trigger leaves the log alone.
+	c.must(sql("DELETE FROM @acts; CREATE UNIQUE INDEX ON @acts (k)"))
+	c.must(sql("INSERT INTO @acts VALUES (KB, 1), (KA, 2)"))
+	connect(t, s.URL(0)).must(sql("BEGIN; LOCK @log"))
+	c.must("SET lock_timeout = '20s'")
+	c.must(sql("INSERT INTO @acts VALUES (KB, 1), (KA, 2) ON CONFLICT DO NOTHING"))
+}
+
+func loggedActs(body string) string {
+	return `CREATE TABLE @acts (k int, n int); CREATE TABLE @log (k int, n int, id serial); CREATE TABLE @totals (k int PRIMARY KEY, n int);
+		SELECT zoneproof.shard_table('@acts', 'k'); SELECT zoneproof.shard_table('@log', 'k'); SELECT zoneproof.shard_table('@totals', 'k');
+		INSERT INTO @totals VALUES (KA, 0), (KB, 0);
+		CREATE FUNCTION @record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + body + ` RETURN NULL; END';
+		CREATE TRIGGER record AFTER INSERT ON @acts FOR EACH ROW EXECUTE FUNCTION @record()`
 }
 
 func testFirstSnapshotOfABlock(t *testing.T, s servers) {

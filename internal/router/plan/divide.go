@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
+	"zoneproof/internal/sql/rewrite"
 	"zoneproof/internal/terse"
 )
 
@@ -34,8 +35,8 @@ type division struct {
 	// width is the number of those outputs.
 	width   int
 	serials *Serials
-	// drawsAfter is set if an AFTER trigger may draw from a sequence.
-	drawsAfter bool
+	// logging is set if its AFTER trigger is one for which shards may take turns.
+	logging *rewrite.Logging
 }
 
 // Divided reports whether a route with several shards calls for [Plan.Divide].
@@ -67,7 +68,7 @@ func planInsert(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 			place.division = nil
 			return plan, nil
 		}
-		place.division.drawsAfter = a.code.triggersEachRow(table, true, effect.Draws)
+		place.division.logging = a.code.loggingOf(table, stmt)
 		plan.Effects.Add(effect.KeyParams) // a share's parameters keep the types that they have in the whole
 	}
 	return plan, nil

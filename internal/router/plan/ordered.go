@@ -71,7 +71,7 @@ func (c *Computed) add(alone *analysis) bool {
 func (u *drawUses) computedOf(name *pg.RangeVar, source *pg.SelectStmt, defaulted func(table *catalog.Relation, column string) bool) (c Computed) {
 	recalls := u.Has(effect.Recalls)
 	for _, table := range u.Names.Meanings(name) {
-		c.InTrigger = c.InTrigger || u.code.triggersEachRow(table, false, effect.MakesIDs)
+		c.InTrigger = c.InTrigger || u.code.makesIDsInTrigger(table)
 		for _, column := range table.Columns {
 			i := slices.IndexFunc(table.Defaults, func(d catalog.Default) bool { return d.Column == column && !d.Clock })
 			if i < 0 || column == table.Key || slices.Contains(c.Columns, column) || !defaulted(table, column) {
@@ -113,17 +113,16 @@ func (u *drawUses) addExpression(c *Computed, value *pg.Node) bool {
 	return c.add(alone)
 }
 
-// triggersEachRow reports whether a table or a partition has a trigger with some effect, before or after each new row.
-func (c code) triggersEachRow(table *catalog.Relation, after bool, wanted effect.Effect) bool {
+// makesIDsInTrigger reports whether a table or a partition has a trigger that may give each new row a rising id.
+func (c code) makesIDsInTrigger(table *catalog.Relation) bool {
 	for i := range table.Hooks {
 		switch hook := &table.Hooks[i]; {
-		case hook.Spans != "" || hook.PerStatement || hook.SQL != "" || !strings.Contains(string(hook.On), string(catalog.Insert)):
+		case hook.After || hook.Spans != "" || hook.PerStatement || hook.SQL != "" || !strings.Contains(string(hook.On), string(catalog.Insert)):
 		case hook.Relation != (catalog.Name{}):
-			if child := c.Names.Relations[ast.Name{Schema: hook.Relation.Schema, Name: hook.Relation.Name}]; child != nil && !hook.After &&
-				table.Kind == catalog.PartitionedTable && c.triggersEachRow(child, after, wanted) {
+			if child := c.Names.Relations[ast.Name{Schema: hook.Relation.Schema, Name: hook.Relation.Name}]; child != nil && table.Kind == catalog.PartitionedTable && c.makesIDsInTrigger(child) {
 				return true
 			}
-		case hook.After == after && c.reader.effectsOf(codeKeyOf(c.Names, nil, hook), func() *finding.Effects { return c.readHook(table, hook) }).Has(wanted):
+		case c.reader.effectsOf(codeKeyOf(c.Names, nil, hook), func() *finding.Effects { return c.readHook(table, hook) }).Has(effect.MakesIDs):
 			return true
 		}
 	}

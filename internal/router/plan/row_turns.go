@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/rewrite"
+	"zoneproof/internal/terse"
 )
 
 // Turn is a run of a divided INSERT's rows that belong to one shard. First is the place of its first row.
@@ -22,9 +23,9 @@ func TurnsOf(rows []int) (turns []Turn) {
 	return turns
 }
 
-// DrawsAfterRows reports whether a divided INSERT fires an AFTER trigger that may draw from a sequence, and no cascade.
-func (p *Plan) DrawsAfterRows() bool {
-	return p.placement.division.drawsAfter && !p.Has(effect.CascadesToTables)
+// Logging returns nil unless a divided INSERT fires an AFTER trigger that only logs its rows, and no cascade.
+func (p *Plan) Logging() *rewrite.Logging {
+	return terse.Choose(p.Has(effect.CascadesToTables), nil, p.placement.division.logging)
 }
 
 // HashesQuery returns a query for the hashes of the keys of the source's first rows, so many of them. It is nil for a VALUES list.

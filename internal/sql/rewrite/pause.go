@@ -1,7 +1,6 @@
 package rewrite
 
 import (
-	"fmt"
 	"slices"
 	"unicode/utf8"
 
@@ -17,9 +16,6 @@ const pauseQuery = "zoneproof_pause AS (INSERT INTO zoneproof.nowhere SELECT WHE
 
 // In its place, this one also pauses after each round of those triggers.
 const roundsQuery = "zoneproof_pause AS (UPDATE zoneproof.own_round SET round = 1)"
-
-// In its place, this one stores a turn whenever the statement reads one. Each has a trigger that pauses.
-const turnsQuery = "zoneproof_pause AS (INSERT INTO zoneproof.turns SELECT n, n OPERATOR(pg_catalog.<) %[1]d FROM pg_catalog.generate_series(0, %[1]d) AS n RETURNING true)"
 
 // Pausing is a statement that has been given a call at which it waits for other shards.
 type Pausing struct {
@@ -51,16 +47,6 @@ func Pause(sql string) *Pausing {
 // PauseTriggers has an INSERT, UPDATE or DELETE wait before its AFTER triggers, and between any cascades, also under EXPLAIN or COPY. It returns nil for any other statement.
 func PauseTriggers(sql string, cascades bool) *Pausing {
 	return withQuery(sql, terse.Choose(cascades, roundsQuery, pauseQuery))
-}
-
-// PauseTurns has an INSERT wait so many times among its AFTER triggers: before those of each row that follows a BeginTurn.
-func PauseTurns(sql string, turns int) *Pausing {
-	return withQuery(sql, fmt.Sprintf(turnsQuery, turns-1))
-}
-
-// BeginTurn is a condition that is true, for such a statement. Its turns count from zero.
-func BeginTurn(turn int) string {
-	return fmt.Sprintf("(SELECT true FROM zoneproof_pause OFFSET %d LIMIT 1)", turn)
 }
 
 func withQuery(sql, query string) *Pausing {

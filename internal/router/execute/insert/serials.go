@@ -95,13 +95,18 @@ func (in *insertion) measure(d draw.Drawer) (rows, width int, err error) {
 
 // askSource has PostgreSQL accept the statement, and returns the rows of a query that is made of its source, unless that is nil.
 func (in *insertion) askSource(d draw.Drawer, query *plan.Share) ([][][]byte, error) {
-	whole, first := in.steps[0], in.place.Shards[:1]
-	if _, err := d.Ask(first, wire.Step{Op: wire.Describe, SQL: whole.SQL, ParamTypes: whole.ParamTypes}); err != nil || query == nil {
+	whole := in.steps[0]
+	if _, err := d.Ask(in.place.Shards[:1], wire.Step{Op: wire.Describe, SQL: whole.SQL, ParamTypes: whole.ParamTypes}); err != nil || query == nil {
 		return nil, err
 	}
+	return in.askFirst(d, query)
+}
+
+// askFirst returns a query's rows on the first of the statement's shards.
+func (in *insertion) askFirst(d draw.Drawer, query *plan.Share) ([][][]byte, error) {
 	types, values := in.textBinding(query)
 	bind := wire.Step{Op: wire.Bind, SQL: query.SQL, ParamTypes: types, Values: values, Portal: countPortal}
-	answers, err := d.Ask(first, bind, wire.Step{Op: wire.Execute, Portal: countPortal}, executor.CloseStep(countPortal))
+	answers, err := d.Ask(in.place.Shards[:1], bind, wire.Step{Op: wire.Execute, Portal: countPortal}, executor.CloseStep(countPortal))
 	if err != nil {
 		return nil, merge.Unplaced(err)
 	}

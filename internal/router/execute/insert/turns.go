@@ -8,7 +8,7 @@ import (
 	"zoneproof/internal/terse"
 )
 
-// PostgreSQL fires AFTER triggers in the order of the rows, and what they draw tells that order. So the shards then take turns.
+// PostgreSQL fires AFTER triggers in the order of the rows, and what they draw tells that order. So the shards take turns, where that is safe.
 // Each turn takes a round trip, while the statement holds its rows' locks. One that would need too many takes none.
 const (
 	maxTurns = 200
@@ -20,7 +20,7 @@ const (
 func (in *insertion) findTurns() ([]plan.Turn, error) {
 	at, s := in.place, in.s
 	// After DDL, no other backend can keep a sequence level.
-	if len(at.Shards) < 2 || !in.plan.DrawsAfterRows() || s.Tx.DDL() || slices.ContainsFunc(at.Shards, func(shard int) bool { return s.View.Shard(shard).Outdated }) {
+	if len(at.Shards) < 2 || in.plan.Logging() == nil || s.Tx.DDL() || slices.ContainsFunc(at.Shards, func(shard int) bool { return s.View.Shard(shard).Outdated }) {
 		return nil, nil
 	}
 	rows := at.Rows
@@ -40,5 +40,12 @@ func (in *insertion) findTurns() ([]plan.Turn, error) {
 		}
 	}
 	turns := plan.TurnsOf(rows)
-	return terse.Choose(len(turns) > 1 && len(turns) <= maxTurns, turns, nil), nil
+	if len(turns) < 2 || len(turns) > maxTurns {
+		return nil, nil
+	}
+	safe, err := in.askFirst(in.drawer(), &plan.Share{SQL: in.plan.Logging().SafetyQuery()})
+	if err != nil {
+		return nil, err
+	}
+	return terse.Choose(string(safe[0][0]) == "t", turns, nil), nil
 }

@@ -20,13 +20,15 @@ func (sp *Spread) TakeTurns(turns []plan.Turn) {
 	for _, turn := range turns {
 		sp.turns = append(sp.turns, turn.Shard)
 	}
+	// First each takes its triggers' locks, in the order of the shards.
+	sp.turns = append(slices.Compact(slices.Sorted(slices.Values(sp.turns))), sp.turns...)
 }
 
 // withTriggerPause rewrites a shard's steps.
 func (sp *Spread) withTriggerPause(shard int, steps []wire.Step) []wire.Step {
 	flags, cascades := wire.PausesTriggers, sp.plan.Has(effect.CascadesToTables)
 	if own := slices.DeleteFunc(slices.Clone(sp.turns), func(other int) bool { return other != shard }); len(own) > 0 {
-		sp.beforeTriggers, flags = rewrite.PauseTurns(steps[0].SQL, len(own)), flags|wire.PausesTurns
+		sp.beforeTriggers, flags = sp.plan.Logging().PauseTurns(steps[0].SQL, len(own)-1), flags|wire.PausesTurns
 	} else if sp.beforeTriggers = rewrite.PauseTriggers(steps[0].SQL, cascades); cascades {
 		flags |= wire.PausesCascades
 	}
