@@ -47,6 +47,9 @@ func testGatheredRows(t *testing.T, s servers) {
 	w.must("INSERT INTO seats SELECT g, g FROM generate_series(1, 9) g; INSERT INTO orders SELECT g, g % 9 + 1 FROM generate_series(1, 9) g")
 	w.same("SELECT kind(s), kind(s.*), s.kind, named(s), s::text, to_jsonb(s), ROW(s.*)::text, s.* FROM orders o LEFT JOIN seats s ON s.k = o.seat AND s.k < 4",
 		"SELECT to_jsonb(s) FROM orders o JOIN seats s (a, b) ON a = o.seat",
+		"SELECT kind(1), array_agg(DISTINCT s ORDER BY s)::text, json_agg(DISTINCT s ORDER BY s)::text FROM orders o JOIN seats s ON s.k = o.seat",
+		"SELECT kind(x.r) FROM (SELECT DISTINCT s AS r FROM orders o JOIN seats s ON s.k = o.seat ORDER BY s) x",
+		"SELECT kind(x.s) FROM (SELECT DISTINCT s FROM orders o JOIN seats s ON s.k = o.seat ORDER BY s) x",
 		"SELECT kind(x.s) FROM (SELECT s FROM orders o JOIN seats s ON s.k = o.seat) x",
 		"SELECT (SELECT kind(s) FROM seats s WHERE s.k = o.seat), (SELECT kind(s) FROM orders s WHERE s.k = o.seat) FROM orders o")
 	t.Run("under an alias that a subquery repeats", func(t *testing.T) {
@@ -58,4 +61,46 @@ func testGatheredRows(t *testing.T, s servers) {
 		SELECT s::text FROM orders o JOIN seats s ON s.k = o.seat
 		UPDATE orders o SET label = s::text FROM seats s WHERE s.k = o.seat`, "orders")
 	w.must("DROP CAST (seats AS text)")
+}
+
+// A stored value may fail its domain's check. Only a statement that can tell it from its base type checks it again.
+func testGatheredUnchecked(t *testing.T, s servers) {
+	w := s.twins(t, "gathered_unchecked")
+	w.create(`CREATE SCHEMA gathered_unchecked; CREATE DOMAIN tags AS text[]; CREATE DOMAIN email AS text; CREATE DOMAIN cents AS int;
+		CREATE TABLE a (k int PRIMARY KEY, j int, v tags, p cents); CREATE TABLE b (k int PRIMARY KEY, j int, m email); CREATE TABLE c (k int PRIMARY KEY, p cents);
+		CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1;
+		CREATE FUNCTION show(email) RETURNS text IMMUTABLE RETURN 'email ' || $1; CREATE FUNCTION show(text) RETURNS text IMMUTABLE RETURN 'text';
+		CREATE FUNCTION show(cents) RETURNS text IMMUTABLE RETURN 'cents'; CREATE FUNCTION show(int) RETURNS text IMMUTABLE RETURN 'int';
+		CREATE FUNCTION both_of(email, email) RETURNS text IMMUTABLE RETURN 'emails'; CREATE OPERATOR + (leftarg = email, rightarg = email, function = both_of);
+		CREATE FUNCTION plus(cents, cents) RETURNS int IMMUTABLE RETURN 1000; CREATE OPERATOR + (leftarg = cents, rightarg = cents, function = plus);
+		CREATE FUNCTION below(cents, cents) RETURNS boolean IMMUTABLE RETURN true; CREATE OPERATOR <= (leftarg = cents, rightarg = cents, function = below);
+		CREATE FUNCTION named(c) RETURNS text IMMUTABLE STRICT LANGUAGE sql AS $$ SELECT 'c' $$`, "a", "b", "c")
+	w.must(`INSERT INTO a SELECT g, g + 1, array_fill('x'::text, ARRAY[g]), g FROM generate_series(1, 8) g;
+		INSERT INTO b SELECT g, g + 1, 'x' FROM generate_series(1, 8) g; INSERT INTO c SELECT g, g FROM generate_series(1, 4) g`)
+	w.must(`ALTER DOMAIN tags ADD CHECK (cardinality(VALUE) < 4) NOT VALID; ALTER DOMAIN email ADD CHECK (VALUE LIKE '%@%') NOT VALID;
+		ALTER DOMAIN cents ADD CHECK (VALUE > 0) NOT VALID`)
+	w.same("SELECT a.*, b.* FROM a JOIN b ON a.k = b.j",
+		"SELECT v, count(*), ARRAY[min(j)], ARRAY[v[1], v::text] FROM a GROUP BY v",
+		"SELECT k, v, row_number() OVER (ORDER BY k) FROM a",
+		"SELECT m, show(a.k), show(upper(m)), a.k + b.k FROM a JOIN b ON a.k = b.j",
+		"SELECT same(a.k), json_build_object('b', b)::text, b::text FROM a JOIN b ON a.k = b.j",
+		"SELECT x::text FROM a JOIN b x (q, r) ON a.k = r",
+		"SELECT m, show(k), k + k, same(k), x::text FROM (SELECT * FROM b ORDER BY k LIMIT 2) x",
+		"SELECT same(a.k), json_build_object('a', a, 'b', b)::text FROM a JOIN b ON a.j = b.j",
+		// These can tell, and their values pass.
+		"SELECT show(p), m FROM a JOIN b ON a.k = b.j",
+		"SELECT p + p FROM a GROUP BY p",
+		"SELECT p BETWEEN p AND lag(p, 1, p) OVER (ORDER BY k) FROM a",
+		"SELECT show(j) FROM (SELECT p AS j FROM a ORDER BY k LIMIT 3) x",
+		"SELECT show(lag(p) OVER (ORDER BY k)) FROM a",
+		"SELECT ARRAY(SELECT v FROM a WHERE k < 4 ORDER BY k)::text",
+		"SELECT a.k, named(c) FROM a LEFT JOIN c ON c.k = a.j",
+		"SELECT to_jsonb(x) FROM a JOIN c x (q, r) ON q = a.j")
+	t.Run("where the statement can tell", func(t *testing.T) {
+		w.expectDifference(t, "gathered-value-loses-its-domain", "SELECT show(m) FROM (SELECT m FROM b ORDER BY k LIMIT 2) x", `"23514" in place of ""`)
+	})
+	w.script("SELECT", `
+		UPDATE a SET v = x.v[1:3] FROM (SELECT k, v, p FROM a WHERE cardinality(v) > 3 ORDER BY k LIMIT 3 FOR UPDATE) x WHERE x.k = a.k
+		UPDATE a SET v = ARRAY[show(x.p)] FROM (SELECT k, v, p FROM a WHERE cardinality(v) > 3 ORDER BY k LIMIT 3 FOR UPDATE) x WHERE x.k = a.k`, "a")
+	w.must("DROP DOMAIN tags, email, cents CASCADE")
 }

@@ -17,9 +17,15 @@ func (c Carriage) Typed(i int, name string) string {
 	return column{domain: c.Domains[i], collation: c.Collations[i]}.typed(name)
 }
 
-// Carriage returns that of a query's so many columns.
+// Carriage returns that of a query's so many columns, as the execution's statement uses them.
 func (x *Execution) Carriage(query string, width int) (c Carriage, _ error) {
-	columns, err := (&compiler{Execution: x, carries: true}).probe(text{sql: query}, width)
+	stmt, err := x.Planner.Parse(x.SQL)
+	if err != nil {
+		return c, err
+	}
+	prober := &compiler{Execution: x, carries: true}
+	prober.notePasses(stmt)
+	columns, err := prober.probe(text{sql: query}, width)
 	for _, col := range columns {
 		cast := "::" + col.typeName
 		if col.collation != "" {

@@ -56,6 +56,8 @@ type compiler struct {
 	carries bool
 	// hashed says that some text has a lookup.
 	hashed bool
+	// passes are those of the whole statement.
+	passes map[pass]bool
 }
 
 // Compile cuts a SELECT, or the EXPLAIN of one, into steps that suit the execution's keys.
@@ -102,7 +104,11 @@ func (c *compiler) resolveNames(query *pg.Node) error {
 	if err := c.expandViews(query, 0); err != nil {
 		return err
 	}
-	return checkSize(query, len(c.SQL)+c.expanded)
+	if err := checkSize(query, len(c.SQL)+c.expanded); err != nil {
+		return err
+	}
+	c.notePasses(query)
+	return nil
 }
 
 // parse fails at once for a statement that could not be written out again.

@@ -137,8 +137,8 @@ const (
 	t.typtype OPERATOR(pg_catalog.=) 'p' OR t.oid OPERATOR(pg_catalog.<) 16384 AND t.typname OPERATOR(pg_catalog.~) '^_?reg',
 	(SELECT pg_catalog.bool_and(datlocprovider OPERATOR(pg_catalog.=) 'b') FROM pg_catalog.pg_database), ` + inexactSQL + `,
 	CASE WHEN v.own OPERATOR(pg_catalog.<>) v.type THEN ` + domainSQL + ` END
-FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (%s) AS q (%s) LIMIT 0) AS q ON true,
-	LATERAL (VALUES %s) AS v (n, type, own, collation_name), pg_catalog.pg_type AS t
+FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (%[2]s) AS q (%[3]s) LIMIT 0) AS q ON true,
+	LATERAL (VALUES %[4]s) AS v (n, type, own, collation_name), pg_catalog.pg_type AS t
 WHERE t.oid OPERATOR(pg_catalog.=) v.type::pg_catalog.oid ORDER BY v.n`
 	probeRow = `(%d, pg_catalog.pg_typeof(COALESCE(q.%[2]s, NULL)), pg_catalog.pg_typeof(q.%[2]s), pg_catalog.pg_collation_for(q.%[2]s::pg_catalog.text))`
 )
@@ -157,7 +157,7 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 	for i, name := range names {
 		rows[i] = fmt.Sprintf(probeRow, i, name)
 	}
-	sql := fmt.Sprintf(probeSQL, query.sql, strings.Join(names, ", "), strings.Join(rows, ", "))
+	sql := fmt.Sprintf(probeSQL, c.passesSQL(), query.sql, strings.Join(names, ", "), strings.Join(rows, ", "))
 	pages, err := c.Shards.Run(nil, Statement{SQL: sql, Params: make([][]byte, query.paramCount())}, 0)
 	if err != nil {
 		return nil, err

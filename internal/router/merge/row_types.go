@@ -3,6 +3,7 @@ package merge
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -14,10 +15,18 @@ import (
 
 // A gathered table becomes a subquery, whose whole row is an anonymous record. Users' functions, operators and
 // casts can tell that from the table's own type, so where there are any, each use of the row is cast to it.
+// That checks its columns' domains again. If a check may fail, the row must itself be handed to one of them.
 
-// rowTypeSQL names a table's type, and says whether a user has made a cast from that.
-const rowTypeSQL = `SELECT t.oid::pg_catalog.regtype, EXISTS (SELECT FROM pg_catalog.pg_cast WHERE castsource OPERATOR(pg_catalog.=) ANY (ARRAY[t.oid, typarray]))
-FROM pg_catalog.pg_type t WHERE typrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass`
+// rowTypeSQL names a table's type, and says whether a user has made a cast from that, and whether a check of its columns'
+// domains may fail. Last, it says whether the statement hands the row to what is declared for that type.
+const rowTypeSQL = `SELECT d.oid::pg_catalog.regtype, has_cast, EXISTS (WITH RECURSIVE types (oid) AS (
+		SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) d.typrelid AND NOT attisdropped
+		UNION SELECT b.typbasetype FROM types JOIN pg_catalog.pg_type b ON b.oid OPERATOR(pg_catalog.=) types.oid AND b.typtype OPERATOR(pg_catalog.=) 'd')
+		SELECT FROM types d WHERE NOT ` + alwaysPassesSQL + `),
+	EXISTS (SELECT FROM %s WHERE passed OPERATOR(pg_catalog.=) ANY (ARRAY[%s, '` + anyName + `']::pg_catalog.name[])
+		AND (has_cast AND taker OPERATOR(pg_catalog.=) '` + castTaker + `' OR ` + operatorTakesSQL + ` OR ` + functionTakesSQL + `))
+FROM pg_catalog.pg_type d, LATERAL (SELECT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE castsource OPERATOR(pg_catalog.=) ANY (ARRAY[d.oid, d.typarray]))) AS casts (has_cast)
+WHERE typrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass`
 
 // blindToTypes give the same for a record, so their argument is spared the cast.
 var blindToTypes = terse.SetOf(`count json_agg jsonb_agg row_to_json to_json to_jsonb`)
@@ -31,12 +40,13 @@ func (g *gatherer) typeRows(m *member, level *pg.SelectStmt) error {
 	if len(uses) == 0 {
 		return nil
 	}
-	pages, err := g.Shards.Run(nil, Statement{SQL: fmt.Sprintf(rowTypeSQL, pgsql.Literal(ast.Spelled(m.table)))}, 0)
+	pages, err := g.Shards.Run(nil, Statement{SQL: fmt.Sprintf(rowTypeSQL, g.passesSQL(), pgsql.Literal(m.alias), pgsql.Literal(ast.Spelled(m.table)))}, 0)
 	if err != nil || len(pages[0].Rows) == 0 {
 		return err
 	}
 	facts := valuesIn(pages[0].Rows[0])
-	if facts[1][0] != 't' && !m.renames() && !g.callsUsers(m) {
+	hasCast, mayFail, isTaken := facts[1][0] == 't', facts[2][0] == 't', facts[3][0] == 't'
+	if !hasCast && !m.renames() && !g.callsUsers(m) || mayFail && !isTaken && !g.showsRenamed(m) {
 		return nil
 	}
 	// The cast would make a row of nulls of an outer join's null. The ELSE gives the output its name.
@@ -65,6 +75,18 @@ func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) 
 	if slices.ContainsFunc(level.GetGroupClause(), isRow) {
 		return nil
 	}
+	// Under DISTINCT, what is sorted must be spelled as what is returned.
+	sorted := func(order []*pg.Node) {
+		for _, item := range order {
+			if key := item.GetSortBy().GetNode(); isRow(key) {
+				uses = append(uses, key)
+			}
+		}
+	}
+	if len(level.GetDistinctClause()) == 1 && level.GetDistinctClause()[0].GetNode() == nil &&
+		slices.ContainsFunc(valuesOf(level.GetTargetList()), func(value *pg.Node) bool { return isRow(value) && bareName(value) != "" }) {
+		sorted(level.GetSortClause())
+	}
 	walk(level, func(parent proto.Message) bool {
 		switch parent := parent.(type) {
 		case *pg.RangeSubselect, *pg.CommonTableExpr:
@@ -73,6 +95,7 @@ func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) 
 			if g.isBlind(m, parent) && isRow(parent.GetArgs()[0]) {
 				return true
 			}
+			sorted(parent.GetAggOrder())
 		}
 		ast.EachChild(parent, func(child proto.Message) {
 			node, _ := child.(*pg.Node)
@@ -98,6 +121,16 @@ func takesValue(parent proto.Message, row *pg.Node) bool {
 
 // renames is true if the query has other names for the table's columns. A record would have those.
 func (m *member) renames() bool { return len(m.table.GetAlias().GetColnames()) > 0 }
+
+// showsRenamed is true if such a row is made into JSON, which would show those names.
+func (g *gatherer) showsRenamed(m *member) bool {
+	for p := range g.passes {
+		if m.renames() && p.name == m.alias && strings.Contains(p.taker, "json") {
+			return true
+		}
+	}
+	return false
+}
 
 func (g *gatherer) isBlind(m *member, call *pg.FuncCall) bool {
 	return blindToTypes[ast.NameOf(call.GetFuncname()).Builtin()] && !g.isUsers(call.GetFuncname()) && len(call.GetArgs()) == 1 && !m.renames()

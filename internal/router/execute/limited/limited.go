@@ -221,7 +221,7 @@ func (b *write) carried(query string) (c Columns, err error) {
 			return c, b.refusal
 		}
 	}
-	fact, err := b.s.Fact(executor.KeyOf(b.x.Scope, "carriage of "+query, b.types), func() (string, error) {
+	fact, err := b.s.Fact(executor.KeyOf(b.x.Scope, "carriage of "+query+" in "+b.x.SQL, b.types), func() (string, error) {
 		carriage, err := b.x.Carriage(query, len(fields))
 		encoded, _ := json.Marshal(carriage) // strings and booleans can't fail
 		return string(encoded), err
