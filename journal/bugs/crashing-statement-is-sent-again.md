@@ -17,4 +17,5 @@ After that reason from two epochs of one shard, or from a replica and a primary,
 **Cost.** Such a statement still costs two crashes, and more if a failover overtakes the node's reply or the node is of an earlier release. A statement whose PostgreSQL is killed outright twice in its 10 s
 is taken for the cause. So is a bystander of two crashes whose `client_min_messages` hides the warning.
 
-**Test.** `TestAStatementThatCrashesPostgreSQLIsNotSentAThirdTime`.
+**Test.** `TestAStatementThatCrashesPostgreSQLIsNotSentAThirdTime`. An independent tester found it weaker than its name, since it allows four tries and its bystander may have ended.
+That tester killed 53 backends beside 32,000 writes. No applied write got 40001, and none was lost.
