@@ -1,12 +1,14 @@
 package upgrade
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/topology"
 )
 
@@ -31,6 +33,35 @@ func TestARollbackAfterEtcdIsLostTakesEveryZoneBack(t *testing.T) {
 			require.Equal(t, [topology.Zones]string{before, before, before}, w.running, "after %d zones", zones)
 		}
 	}
+}
+
+func TestARollbackAfterEtcdIsLostTakesEachZoneToItsOwnImage(t *testing.T) {
+	before := [topology.Zones]string{oldImage, oldImage, "registry.test/zoneproof@sha256:" + strings.Repeat("3", 64)}
+	rolledBackTo := func(loseEtcd bool) [topology.Zones]string {
+		w := newWorld(t)
+		for i, m := range w.Machines {
+			w.Machines[i].Image = before[m.Zone]
+		}
+		w.running, w.Before = before, before
+		require.NoError(t, w.stage(w.Topology))
+		w.finish()
+		if loseEtcd {
+			state, err := begin(forward, nil, w.Topology)
+			require.NoError(t, err)
+			w.stepper = stepper{State: *state}
+			require.NoError(t, w.stage(w.Topology))
+		}
+		w.request(backward)
+		w.finish()
+		require.Equal(t, Done, w.Stage, w.Progress)
+		return w.running
+	}
+	require.Equal(t, before, rolledBackTo(false))
+	var err error
+	if after := rolledBackTo(true); after != before {
+		err = fmt.Errorf("the zones run %s", after)
+	}
+	knownbug.Expect(t, "etcd-forgets-an-upgrade", err, fmt.Sprint([]string{oldImage, oldImage, oldImage}))
 }
 
 func TestARollbackGoesOnAfterEtcdIsLost(t *testing.T) {

@@ -116,6 +116,17 @@ func testLateChecksOfOtherRows(t *testing.T, s servers) {
 	w.must(threeKeys(w.cluster).Replace("INSERT INTO tickets VALUES (KA, 1); INSERT INTO seats VALUES (KA, 1), (KB, 1)"))
 	w.must("ALTER TABLE tickets ADD FOREIGN KEY (sale) REFERENCES orders DEFERRABLE INITIALLY DEFERRED NOT VALID")
 	w.must("CREATE OR REPLACE FUNCTION counts(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END'")
+	t.Run("index rebuilt above read committed", func(t *testing.T) {
+		w := s.twins(t, "other_rows")
+		w.must("SET default_transaction_isolation = 'repeatable read'")
+		w.expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX once", `"" in place of "23505"`)
+	})
+	t.Run("index rebuilt by a role that may not read", func(t *testing.T) {
+		w := s.twins(t, "other_rows")
+		w.must("CREATE ROLE rebuilder LOGIN PASSWORD 'pw'; GRANT USAGE ON SCHEMA other_rows TO rebuilder; GRANT MAINTAIN ON seats TO rebuilder")
+		defer w.must("REVOKE ALL ON seats FROM rebuilder; REVOKE ALL ON SCHEMA other_rows FROM rebuilder; DROP ROLE rebuilder")
+		s.as(t, "rebuilder").expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX other_rows.once", `"" in place of "23505"`)
+	})
 	t.Run("rebuilt index", func(t *testing.T) {
 		rebuild := func(want string) {
 			for _, what := range []string{"INDEX once", "TABLE seats", "SCHEMA other_rows", "INDEX CONCURRENTLY once"} {
