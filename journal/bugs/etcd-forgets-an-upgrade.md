@@ -13,6 +13,7 @@ end of that list. Each command writes the list before it writes etcd, and a reco
 out of reach is known only to etcd. A rollback that an earlier release's control plane began is halted by this one, and must be given again.
 
 **Tests.** `TestARollbackAfterEtcdIsLostTakesEveryZoneBack`, `TestAnOldEtcdRestartsNothing` and `TestAnOldRecordIsNotRolledBack`.
+`TestARollbackAfterEtcdIsLostTakesEachZoneToItsOwnImage` shows the first of what remains, as an expected failure.
 
 **A rollback could not go on.** An independent tester of the operator's tools emptied etcd during a rollback. The repeated command was refused, and the zones stayed on two releases.
 The list's mark now shows that a rollback has begun, and such a one goes on (`TestARollbackGoesOnAfterEtcdIsLost`).

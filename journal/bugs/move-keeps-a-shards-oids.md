@@ -13,4 +13,4 @@ The first version stopped the move instead. A tester showed that any audit of dr
 **Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number. An `oid` in a composite type or a range, which they do show, keeps its number.
 A number that names nothing may come to name an object that its new shard makes later.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` shows a plain number, a composite type and a range, as expected failures. Nothing tests a number that names an object only later.

@@ -12,6 +12,7 @@ That comparison had a false alarm, which would have spread to `shard_table`: `pl
 
 The first version stopped there. A tester found that this refused half of the values like `1.2(+-)0.1`. So a `seg` is now sent as whichever of a few spellings reads back exactly.
 
-**Limit.** One inside an array or a composite type is only checked, and so is one with both a tolerance and over six digits.
+**Limit.** One inside an array or a composite type is only checked, and so are a few with a tolerance, such as `80000(+-)0.96`: no spelling that is tried gives them.
+Of 7,500 random ones with a tolerance, 61 were such.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` shows the limit, as expected failures.

@@ -10,4 +10,4 @@
 
 **Limit.** That would run one owner's code as another if the partitions have several. Such a move still stops, and warns of it at its start.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` shows the limit, as an expected failure.

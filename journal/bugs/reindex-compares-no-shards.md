@@ -12,4 +12,4 @@
 
 **Limit.** Nothing is compared above `READ COMMITTED`, or for a role that may not read all the table's rows. Refusing those would have stopped sound rebuilds.
 
-**Test.** `other rows/rebuilt index`, in `TestSpanningConstraints`.
+**Test.** `other rows/rebuilt index`, in `TestSpanningConstraints`. The two `index rebuilt` subtests beside it show the limit, as expected failures.

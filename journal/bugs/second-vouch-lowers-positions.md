@@ -13,4 +13,5 @@ With the id's microsecond, the two would share a base.
 
 **What is left.** Clocks still matter if nobody remembers the first vouch, if that took over a minute to be recorded, or if the clock has gone back to between that vouch and its record.
 
-**Test.** `TestPositionsRiseOverVouchesThatLoseEachOtherWhateverTheClock` covers the dates. The Go tests can't set a node's clock, so only the tester's script has checked a cluster.
+**Test.** `TestPositionsRiseOverVouchesThatLoseEachOtherWhateverTheClock` covers the dates. `TestPositionsRiseOverALostVouchOfUnknownDate` shows the three cases that are left, as expected failures.
+The Go tests can't set a node's clock, so only the tester's script has checked a cluster.
