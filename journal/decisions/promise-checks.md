@@ -587,7 +587,7 @@ It allows a door to close a session that has a held cursor, and a restore under 
 
 | Verdict | Ids |
 |---|---|
-| Broken by a new bug, since fixed | M1, X8: a replica's fast clock [kept acknowledged writes out of a restore](../bugs/restore-depends-on-clocks.md). I10: `now()` fell at a clock's step. F2, X19: [a second vouch lowered positions](../bugs/second-vouch-lowers-positions.md) |
+| Broken by a new bug, since fixed | M1, X8: a replica's fast clock [kept acknowledged writes out of a restore](../bugs/replicas-clock-postdated-commits.md). I10: `now()` fell at a clock's step. F2, X19: [a second vouch lowered positions](../bugs/second-vouch-lowers-positions.md) |
 | Broken by a [known issue](../../README.md#known-issues) or limit of that commit | B6, C1, C8, F6, H1, H3, H4, H7, H22, J4, K2, L8, L9, L15, M2, X1, and 37 of the aims and limits in parts W and Y |
 | Not checked | E16, J10, J12, J15, K9 to K11, L12, W24, X4, Y16, Y17 |
 
