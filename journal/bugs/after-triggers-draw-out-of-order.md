@@ -30,6 +30,7 @@ It does so only if its counters show that the trigger will fire. So there are no
 | Over 200 turns, or a query of over 10,000 rows | What a trigger draws is known only once it has run, so each change of shard needs a message. 5,000 rows would hold their locks for 10 s, which is why the first fix was undone |
 | `COPY` | It can have no `WITH` query, so nothing of ours is queued among its triggers |
 | After DDL in the same transaction, or while DDL waits for the sequence | No other backend can use the sequence, and a paused one can't bring it level |
+| Under `quote_all_identifiers`, or with a quote in the sequence's name | The check goes by the default's printed text. A tester of the narrowed fix found this |
 | Deferred triggers, `UPDATE` and `DELETE` | No time |
 
 `TRUNCATE log RESTART IDENTITY` can deadlock with audited inserts on several shards. It did so as often before there were turns: 3 times in 8. The cause was not traced.

@@ -17,6 +17,7 @@ A C function could relabel a value unchecked, but whoever may call it could pass
 **Still open.** Otherwise a polymorphic function, and the element type in a binary array, still show such a domain's base type. So does everything, if the role has no `USAGE` on the domain's schema.
 
 **Cost.** Checks run again on values that pass between shards. Where such a domain is restored, any of its values that passes between shards and fails the check gives 23514, even one that the function never sees. Mostly that replaces a wrong answer, but not if the call ran on the value's own shard, or took an alias of another type.
+A further tester showed that for `a.k AS k, ARRAY[a.k]`, for an `ARRAY` of a subquery's integers, and for a function of the whole row, all of which 0.3.0 answers. That regression was kept, since the old bug stored wrong values in silence.
 
 **Whole rows.** The same tester found that a gathered table's row was an anonymous record, since the table becomes a subquery. A user's cast from its type was skipped, and a strict function was called on an outer join's null. `to_json` showed the columns' aliases.
 If the query calls a user's function or operator, renames the columns, or the type has a user's cast, each use of the row is now cast to that type. That checks its columns' domains again.

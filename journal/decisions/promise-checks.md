@@ -594,3 +594,6 @@ It allows a door to close a session that has a held cursor, and a restore under 
 Parts X and Y are not in the manual's list. They are a reviewer's, of further promises and of documented limits.
 
 The eight cases of access were also run on clusters that release 0.3.0 had made. All were right after the upgrade, and none before it.
+
+Its load and checker were run again on 03c01a2c, which has the last fix of 0.3.1, with plain faults, power cuts, heavy writes and wrong clocks. All four held.
+Of 114 staged cases, 109 were right there, and two showed known issues. Three could not stage their fault.

@@ -18,6 +18,7 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
 		"draws of AFTER triggers":    testDrawsOfAfterTriggers,
 		"locks of AFTER triggers":    testLocksOfAfterTriggers,
+		"a trigger's default time":   testDefaultTimeUnderATrigger,
 		"a block's first snapshot":   testFirstSnapshotOfABlock,
 		"a skipped partner":          testTriggerThatSkipsAPartner,
 		"a subquery's value":         testValueOfASubquery,
@@ -82,6 +83,18 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 	t.Run("with a condition", func(t *testing.T) {
 		knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
 	})
+}
+
+func testDefaultTimeUnderATrigger(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE TABLE feats (k int); CREATE TABLE chronicle (k int, at timestamptz DEFAULT now());
+		SELECT zoneproof.shard_table('feats', 'k'); SELECT zoneproof.shard_table('chronicle', 'k');
+		CREATE FUNCTION chronicle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO chronicle (k) VALUES (new.k); RETURN NULL; END';
+		CREATE TRIGGER chronicle AFTER INSERT ON feats FOR EACH ROW EXECUTE FUNCTION chronicle()`)
+	c.must(keys.Replace("INSERT INTO feats VALUES (KB)"))
+	err := c.do(request{sql: keys.Replace("INSERT INTO feats VALUES (KA), (KB)")}).err
+	knownbug.Expect(t, "triggers-default-time-is-refused", err, "not supported on this transaction's second shard")
 }
 
 // An insert whose trigger waits on the first shard must hold no such lock on the second.
