@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
@@ -31,10 +33,24 @@ func TestADumpKeepsWhatItsTextLeavesOut(t *testing.T) {
 		CREATE VIEW forms AS SELECT '<?xml version="1.0"?><v/>'::xml AS v;
 		CREATE VIEW twins AS SELECT '<?xml version="1.0"?><t/>'::xml AS declared, '<t/>'::xml AS plain`,
 		"INSERT INTO carts VALUES (1, 1); INSERT INTO orders VALUES (1, 1)")
+	// A partition keeps the keys that it had before it was attached, and so their order.
+	s.do(`CREATE TABLE halls (n int PRIMARY KEY); CREATE TABLE shows (hall int) PARTITION BY LIST (hall); CREATE TABLE all_shows (hall int);
+		ALTER TABLE all_shows ADD CONSTRAINT spares FOREIGN KEY (hall) REFERENCES halls ON DELETE SET NULL;
+		ALTER TABLE all_shows ADD CONSTRAINT removes FOREIGN KEY (hall) REFERENCES halls ON DELETE CASCADE;
+		ALTER TABLE shows ADD CONSTRAINT removes FOREIGN KEY (hall) REFERENCES halls ON DELETE CASCADE;
+		ALTER TABLE shows ADD CONSTRAINT spares FOREIGN KEY (hall) REFERENCES halls ON DELETE SET NULL;
+		ALTER TABLE shows ATTACH PARTITION all_shows DEFAULT`)
 	constants := func() string {
 		s.do("DELETE FROM notes; INSERT INTO notes DEFAULT VALUES; INSERT INTO heirs DEFAULT VALUES")
 		return s.value("SELECT concat_ws(' ', x::text, notes.plain::text, form::text, pair(), v::text, twins.plain::text) FROM notes, forms, twins")
 	}
+	firstKey := func(t *testing.T) string {
+		_, err := s.conn.Exec(t.Context(), "INSERT INTO shows VALUES (1)")
+		var refusal *pgconn.PgError
+		require.ErrorAs(t, err, &refusal)
+		return refusal.ConstraintName
+	}
+	require.Equal(t, "spares", firstKey(t))
 	before := constants()
 	var said strings.Builder
 	s.restore(false, func(line string) { said.WriteString(line) })
@@ -44,6 +60,10 @@ func TestADumpKeepsWhatItsTextLeavesOut(t *testing.T) {
 	assert.Equal(s, "2", s.value("SELECT num_nulls(a, b)::text FROM ONLY notes"))
 	s.do("INSERT INTO notes (x, form) VALUES ('<a/>', '<no/>')") // which the checks would refuse
 	assert.Contains(s, said.String(), "public.books has an XML declaration")
+	s.Run("the order of a partition's foreign keys", func(t *testing.T) {
+		first := firstKey(t)
+		knownbug.Expect(t, "load-reorders-foreign-keys", terse.Choose(first == "spares", nil, errors.New(first+" comes first")), "removes comes first")
+	})
 	for object, query := range map[string]string{"notes": "SELECT many[1]::text FROM heirs", "twins": "SELECT declared::text FROM twins"} {
 		assert.Contains(s, said.String(), "public."+object+" has an XML declaration")
 		s.Run("the constant of "+object, func(t *testing.T) {

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
+	"zoneproof/internal/terse"
 )
 
 // The copiers and a second run have sessions of their own.
@@ -25,6 +27,8 @@ func (s site) ownSettings() {
 		{script: "SELECT public.set_limit(0.1);\n" + rows, complaint: "use a plain SET"},
 		{script: "DO 'BEGIN SET datestyle = DMY; END';\n" + rows, complaint: "has changed DateStyle"},
 		{script: "DO 'BEGIN SET app.tenant = 1; END';\n" + rows, complaint: "has changed app.tenant"},
+		{script: "DO $$BEGIN PERFORM set_config('app' || '.' || 'tenant', '1', false); END$$;\n" + rows, complaint: "0A000"},
+		{script: "DO $$BEGIN EXECUTE 'SET app' || '.' || 'tenant = 1'; END$$;\n" + rows, complaint: "0A000"},
 		{script: "CREATE PROCEDURE public.use() LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$;\nCALL public.use();\n" + rows, complaint: "has changed app.tenant"},
 		{script: "INSERT INTO public.days SELECT NULL WHERE set_config('datestyle', 'DMY', false) = '';\n" + rows, complaint: "use a plain SET"},
 		{script: "CREATE TABLE public.set_config (a int);\nINSERT INTO public.set_config (a) VALUES (1);\n" + rows, stored: "2020-01-02"},
@@ -90,4 +94,18 @@ func (s site) rowsThatDependOnOthers() {
 	for _, table := range []string{"plain", "spread"} {
 		assert.Equal(s, "true", s.value("SELECT ("+fmt.Sprintf(move.InertSQL, "'"+table+"'::regclass", 2)+")::text"), table)
 	}
+}
+
+// A second run must store later rows under the setting, or stop.
+func (s site) triggersSetting() {
+	const script = `CREATE TABLE public.orders (k int, tenant text DEFAULT current_setting('app.tenant', true));
+CREATE TABLE public.tenants (k int);
+CREATE FUNCTION public.use() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.tenant', '1', false); RETURN NEW; END$$;
+CREATE TRIGGER use BEFORE INSERT ON public.tenants FOR EACH ROW EXECUTE FUNCTION public.use();
+INSERT INTO public.tenants VALUES (1);
+`
+	require.ErrorContains(s, s.load(script+"SELECT 1 / 0;"+endOfDump), "division by zero")
+	require.NoError(s, s.load(script+"COPY public.orders (k) FROM stdin;\n1\n\\.\n"+endOfDump))
+	tenant := s.value("SELECT concat('(', tenant, ')') FROM orders")
+	knownbug.Expect(s, "load-mistakes-settings", terse.Choose(tenant == "(1)", nil, fmt.Errorf("the row's tenant is %s", tenant)), "is ()")
 }

@@ -1,12 +1,16 @@
 package move_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/terse"
 )
 
 func (s site) emptiedMeanwhile() {
@@ -98,6 +102,28 @@ func (s site) partlyEmptiedMeanwhile() {
 	require.ErrorContains(s, s.load(owned), "division by zero")
 	s.do("TRUNCATE stock")
 	assert.ErrorContains(s, s.load(owned), "they are gone")
+}
+
+// stopAfterTheRoot fills two of three partitions by their root's name, and returns the script less the statement that stopped it.
+func (s site) stopAfterTheRoot() string {
+	const rows = "COPY public.orders (k) FROM stdin;\n1\n2\n\\.\n"
+	s.do(`CREATE TABLE orders (k int) PARTITION BY LIST (k); CREATE TABLE ones PARTITION OF orders FOR VALUES IN (1);
+		CREATE TABLE twos PARTITION OF orders FOR VALUES IN (2); CREATE TABLE threes PARTITION OF orders FOR VALUES IN (3)`)
+	require.ErrorContains(s, s.load(rows+"SELECT 1 / 0;"+endOfDump), "division by zero")
+	return rows + endOfDump
+}
+
+func (s site) partitionDeletedMeanwhile() {
+	script := s.stopAfterTheRoot()
+	s.do("DELETE FROM ones")
+	missed := s.load(script) == nil && s.value("SELECT k::text FROM orders") == "2"
+	knownbug.Expect(s, "resumed-load-skips-truncated-rows", terse.Choose(missed, errors.New("it ends with a partition empty"), nil), "partition empty")
+}
+
+func (s site) emptyPartitionRewrittenMeanwhile() {
+	script := s.stopAfterTheRoot()
+	s.do("VACUUM FULL threes")
+	knownbug.Expect(s, "resumed-load-skips-truncated-rows", s.load(script), "they are gone")
 }
 
 func (s site) resumedUnharmed() {

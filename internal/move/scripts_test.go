@@ -16,6 +16,7 @@ func TestScriptsKeepTheData(t *testing.T) {
 	}{
 		{"a script with transactions of its own", site.ownTransactions},
 		{"a script with settings of its own", site.ownSettings},
+		{"a setting that a trigger makes", site.triggersSetting},
 		{"rows that are not lines", site.rowsThatAreNotLines},
 		{"rows that depend on earlier ones", site.rowsThatDependOnOthers},
 		{"privileges that a sequence's owner gave up", site.privilegesThatAnOwnerGaveUp},
@@ -30,6 +31,8 @@ func TestScriptsKeepTheData(t *testing.T) {
 		{"rows that no COPY into several shards takes", site.rowsForOneShardAtATime},
 		{"a table that is emptied between two runs", site.emptiedMeanwhile},
 		{"a partition or another role's table that is emptied between two runs", site.partlyEmptiedMeanwhile},
+		{"a partition whose rows are deleted between two runs", site.partitionDeletedMeanwhile},
+		{"an empty partition that is rewritten between two runs", site.emptyPartitionRewrittenMeanwhile},
 		{"a table that keeps its rows between two runs", site.resumedUnharmed},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -13,10 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/scrub"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/postgres/relfile"
+	"zoneproof/internal/terse"
 )
 
 // leavesCache has the kernel write a file out and drop what it can, as it does when memory is short.
@@ -168,4 +170,24 @@ func TestScrubFindsALostWriteOfMultixacts(t *testing.T) {
 		s.value("COMMIT PREPARED 'a'")
 		s.value("COMMIT PREPARED 'b'")
 	}
+}
+
+// Its pins are not run, as if the node could lock no more memory.
+func TestWriteThatIsLostInAPageWithNoPinIsFound(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	s := p.keep(func(fault error) { t.Error(fault) })
+	s.value("CHECKPOINT") // so that the promotion's is over
+	s.check()
+	s.value("CREATE TABLE public.h (k int PRIMARY KEY); INSERT INTO public.h VALUES (1)")
+	path := s.evict("public.h_pkey")
+	old := s.read(path)
+	s.value("INSERT INTO public.h VALUES (7)")
+	s.flushAndCheck()
+	s.overwrite(s.evict("public.h_pkey"), 0, old)
+	s.value("INSERT INTO public.h VALUES (7) ON CONFLICT DO NOTHING")
+	s.value("CHECKPOINT")
+	s.flushAndCheck()
+	unseen := s.scrub(s.check) == nil && s.value("SELECT count(*) FROM public.h WHERE k + 0 = 7") == "2"
+	knownbug.Expect(t, "lost-writes-that-no-ledger-sees", terse.Choose(unseen, errors.New("a key is stored twice, and the scrub passes"), nil), "stored twice")
 }

@@ -1,14 +1,18 @@
 package postgres_test
 
 import (
+	"errors"
 	"math"
 	"os"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/scrub"
 	"zoneproof/internal/postgres/relfile"
+	"zoneproof/internal/terse"
 )
 
 const plainIndexScans = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off; "
@@ -64,6 +68,40 @@ func TestEntriesThatAStalePageKillsAreRefused(t *testing.T) {
 	}
 }
 
+// The old page has a dead pointer, whose place a row has since taken.
+func TestEntriesThatAVacuumDeletesForAnOldPageAreRefused(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	var faults []error
+	s := p.keep(func(fault error) { faults = append(faults, fault) })
+	s.value("CHECKPOINT") // so that the promotion's is over
+	s.check()
+	s.value("CREATE TABLE public.h (k int PRIMARY KEY); INSERT INTO public.h VALUES (1), (2)")
+	s.value("DELETE FROM public.h WHERE k = 1")
+	s.value("VACUUM (FREEZE, INDEX_CLEANUP off) public.h")
+	old := s.read(s.evict("public.h"))
+	s.value("VACUUM (INDEX_CLEANUP on) public.h")
+	require.Equal(t, "(0,1)", s.value("INSERT INTO public.h VALUES (7) RETURNING ctid"))
+	s.value("CHECKPOINT")
+	s.checkAll()
+	require.Empty(t, faults)
+	index := func() relfile.Page { return s.read(s.evict("public.h_pkey"))[relfile.PageBytes:] }
+	before := index().LSN()
+
+	s.overwrite(s.evict("public.h"), 0, old)
+	s.value("VACUUM (INDEX_CLEANUP on) public.h")
+	deletion, err := s.Data.Position()
+	require.NoError(t, err)
+	deletion.LSN = index().LSN()
+	require.Greater(t, deletion.LSN, before)
+	_, err = s.ledger.Check(deletion)
+	require.NoError(t, err)
+	passed := len(faults) == 0
+	s.checkAll()
+	require.NotEmpty(t, faults, "the vacuum's later change of the table shows the old page")
+	knownbug.Expect(t, "stale-page-kills-index-entries", terse.Choose(passed, errors.New("the entry's deletion may go to the replicas"), nil), "deletion may go")
+}
+
 // usesUpTransactions takes more of them than PostgreSQL by default keeps the outcomes of in memory.
 const usesUpTransactions = `DO $$ BEGIN FOR i IN 1..600000 LOOP
 	BEGIN PERFORM pg_logical_emit_message(true, '', ''); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
@@ -98,6 +136,34 @@ func TestVacuumKeepsRowsWhoseCommitTheDiskHasLost(t *testing.T) {
 	p.promote(p.onDisk().Epoch + 1)
 	require.NoError(t, s.scrubber(s.check).RunOnStatuses(s.ctx))
 	requireKept("public.later")
+}
+
+func TestALostCommitIsFoundBehindALaterOne(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	s := p.keep(func(fault error) { t.Error(fault) })
+	s.value("CHECKPOINT")
+	s.check()
+	require.NoError(t, s.scrub(s.check))
+	path := p.dataPath("pg_xact/0000")
+	page := s.read(path)[:relfile.PageBytes]
+	s.value("INSERT INTO public.t VALUES (1)")
+	s.value("CHECKPOINT")
+	s.checkAll()
+	s.overwrite(path, 0, page)
+	require.ErrorIs(t, s.scrubber(s.check).RunOnStatuses(s.ctx), scrub.ErrStale)
+
+	// This is what PostgreSQL writes as a checkpoint begins, if it has read the older page at its start.
+	later, err := strconv.Atoi(s.value("INSERT INTO public.t VALUES (2) RETURNING xmin"))
+	require.NoError(t, err)
+	s.checkAll()
+	page[later/4] |= 1 << (later % 4 * 2)
+	s.overwrite(path, 0, page)
+	err = s.scrubber(s.check).RunOnStatuses(s.ctx)
+	if !errors.Is(err, scrub.ErrStale) {
+		require.NoError(t, err)
+	}
+	knownbug.Expect(t, "vacuum-spreads-a-lost-commit", terse.Choose(err == nil, errors.New("the scrub passes"), nil), "scrub passes")
 }
 
 func TestBaseBackupTakesNothingStale(t *testing.T) {

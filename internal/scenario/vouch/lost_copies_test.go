@@ -1,6 +1,7 @@
 package vouch
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // Shard 1 loses a write to one reference table, the making of another, and the build of a global index.
@@ -150,6 +153,8 @@ func TestALostCascadeIsFoundBeforeTheCopyIsServed(t *testing.T) {
 		"CREATE TABLE shows (k bigint, hall int REFERENCES halls ON DELETE SET NULL) PARTITION BY RANGE (k)", "CREATE TABLE all_shows PARTITION OF shows DEFAULT",
 		"SELECT zoneproof.shard_table('shows', 'k')",
 		"INSERT INTO seats SELECT k, k, 1 + k % 2 FROM generate_series(1, 40) k", "INSERT INTO shows SELECT k, 1 + k % 2 FROM generate_series(1, 40) k",
+		"CREATE TABLE doors (k bigint, hall int)", "SELECT zoneproof.shard_table('doors', 'k')", "INSERT INTO doors SELECT k, 1 FROM generate_series(1, 40) k",
+		"ALTER TABLE doors ADD CONSTRAINT unvalidated FOREIGN KEY (hall) REFERENCES halls ON DELETE CASCADE NOT VALID",
 		"ALTER TABLE all_shows ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
 	} {
 		_, err := conn.Exec(t.Context(), sql)
@@ -176,5 +181,14 @@ func TestALostCascadeIsFoundBeforeTheCopyIsServed(t *testing.T) {
 	c.await("SELECT 1 / (count(*) = 0)::int FROM all_shows") // its row security still holds
 	refused("TABLE seats", "broken a constraint of public.seats")
 	c.await("ALTER TABLE t ADD IF NOT EXISTS note text")
-	require.NoError(t, c.beneath(c.Primary(1), "SELECT 1 / bool_and(convalidated)::int FROM pg_constraint WHERE contype = 'f'"))
+	require.NoError(t, c.beneath(c.Primary(1), "SELECT 1 / bool_and(convalidated)::int FROM pg_constraint WHERE contype = 'f' AND conname <> 'unvalidated'"))
+
+	t.Run("under a key that is NOT VALID", func(t *testing.T) {
+		var err error
+		require.Eventually(t, func() bool {
+			err = c.ask("SELECT 1 / (count(*) = 0)::int FROM doors")
+			return err == nil || pgsql.State(err) == "22012"
+		}, patience, tick)
+		knownbug.Expect(t, "vouch-splits-reference-table", terse.Choose(err == nil, nil, errors.New("it serves the doors of a deleted hall")), "deleted hall")
+	})
 }
