@@ -16,6 +16,8 @@ And PostgreSQL lists no custom setting, so the load now asks for each dotted nam
 
 Another such tester found two needless errors: a table called `set_config` passed for a call, and a name whose function was dropped for a change.
 
-**Limits.** It misses a custom name that code builds from pieces, a setting that a trigger of loaded rows makes, and one whose session is lost between the commit and the comparison.
+**Limits.** It misses a setting that the trigger of an `INSERT` makes, which a second run then lacks, and one whose session is lost between the commit and the comparison.
+This entry also listed a name that code builds from pieces, and a `COPY`'s trigger. A router refuses both with 0A000: the name was tried in `set_config` and in `EXECUTE`.
 
 **Test.** `TestScriptsKeepTheData/a_script_with_settings_of_its_own`. One line of `/code_in_a_check` began with `SET`, and now begins with `GRANT`, so that its `INSERT` still shares a text.
+`/a_setting_that_a_trigger_makes` is expected to fail. The lost session has no test.

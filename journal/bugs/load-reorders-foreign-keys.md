@@ -13,3 +13,4 @@
 **Cost.** One query of the catalogs.
 
 **Tests.** `TestAMoveKeepsTheOrderOfForeignKeysAndChangesNoConstant` and `TestADumpKeepsWhatItsTextLeavesOut`.
+The latter's subtest `the_order_of_a_partition's_foreign_keys` is expected to fail: after the load, a row that breaks both keys is refused by the other one.

@@ -15,3 +15,4 @@ Marking the index on all shards was rejected, since every lookup would then ask 
 **Limit.** Until those entries are written, a router that has not heard from the shard since the vouch can still miss such a row.
 
 **Test.** `TestARestoredShardAgreesWithTheOthers/lookups`.
+`TestARouterThatMissedAVouchFindsTheRowsThatItBroughtBack` shows the limit, and is expected to fail.

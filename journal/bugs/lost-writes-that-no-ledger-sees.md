@@ -30,6 +30,7 @@ So the cost is below what that resolves: a look-up for each record, and six syst
 - Against another program that writes into the data's files, since that changes the kernel's copy too. Our first test did just that, so it now puts the old page back only if the kernel can drop its own.
 
 **Tests.** `TestWriteThatIsLostBetweenCheckpointsIsNeverReadBack`, `TestManyPinsAreFreedOnceTheDiskHasTheirPages`.
+`TestWriteThatIsLostInAPageWithNoPinIsFound` locks no page, and is expected to fail.
 
 ## `pg_multixact`
 

@@ -27,5 +27,5 @@ An independent tester found that the first version of this missed a partition, a
 **Cost.** Each table's first batch overlaps no later one. On three crowded cores, 100 tables of 20,000 rows took 38 s in place of 30 s. In CSV or under a trigger, a table's rows are counted a few times.
 If every marked row is updated between two runs, or one empty partition is rewritten under a dump that names only the root, the load may have to be told to go on.
 
-**Tests.** The subtests of `TestScriptsKeepTheData` that end in `between_two_runs`.
+**Tests.** The subtests of `TestScriptsKeepTheData` that end in `between_two_runs`. Two are expected to fail, both under a dump that names only the root: `a_partition_whose_rows_are_deleted` and `an_empty_partition_that_is_rewritten`.
 An independent reviewer found that of an emptied table stricter than its earlier forms, whose expected failures are now checks, and saw it fail when a mark no longer looked for its sample.

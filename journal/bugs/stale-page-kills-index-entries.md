@@ -20,3 +20,4 @@ A sound disk can also lack the page, if a later record has truncated or dropped 
 **What stays.** A vacuum can delete entries because of a page that is old and not blank, with no image of the mark. A write that the disk has just lost can't do that, since its page is pinned.
 
 **Test.** `TestEntriesThatAStalePageKillsAreRefused`, for B-trees with and without shared entries, hash and GiST indexes, and for the three ways in which a sound page goes away.
+`TestEntriesThatAVacuumDeletesForAnOldPageAreRefused` is expected to fail: the check passes the index's record, and objects only to the vacuum's later change of the table.

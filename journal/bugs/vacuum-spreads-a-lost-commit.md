@@ -18,3 +18,4 @@ We first meant to refuse a pruning of a row whose commit the ledger has seen. Th
 **What stays.** The ledger counts a page's commits. So on the page in use, a few lost ones can hide behind as many later ones until the next checkpoint.
 
 **Tests.** `TestVacuumKeepsRowsWhoseCommitTheDiskHasLost`, `TestALedgerIsStillYoungAfterARestart`. The tester's script waits for PostgreSQL to evict the page, which no longer happens. So it was staged again with a checkpoint to write the page.
+`TestALostCommitIsFoundBehindALaterOne` writes such a page in use by hand, and is expected to fail.

@@ -45,3 +45,4 @@ So can a `ROLLBACK TO` that follows a refused read, and DDL that scans a doubted
 After a rollback to an earlier release, only the superuser can end the doubt.
 
 **Tests.** `TestAShardServesNoCopyThatAVouchLeftBehind` and `TestALostCascadeIsFoundBeforeTheCopyIsServed`.
+The latter's subtest `under_a_key_that_is_NOT_VALID` is expected to fail. The keys of other owners that are passed over have no test.
