@@ -595,5 +595,5 @@ Parts X and Y are not in the manual's list. They are a reviewer's, of further pr
 
 The eight cases of access were also run on clusters that release 0.3.0 had made. All were right after the upgrade, and none before it.
 
-Its load and checker were run again on 03c01a2c, which has the last fix of 0.3.1, with plain faults, power cuts, heavy writes and wrong clocks. All four held.
+Its load and checker were run again on 03c01a2c, which has all but [one fix](../bugs/rollback-outruns-the-recall-of-locks.md) of 0.3.1, with plain faults, power cuts, heavy writes and wrong clocks. All four held.
 Of 114 staged cases, 109 were right there, and two showed known issues. Three could not stage their fault.

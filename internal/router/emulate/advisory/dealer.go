@@ -20,6 +20,8 @@ const (
 	callPatience = time.Second
 	// Run looks this often at first, while shard 0 awaits a shard or a holdover, and then ever more rarely.
 	briskInterval, idleInterval = 20 * time.Millisecond, 500 * time.Millisecond
+	// watchInterval is how soon it notices a node of the previous release, which gives up no lock once it leads.
+	watchInterval = 40 * time.Millisecond
 )
 
 // Cluster is what a Dealer needs of a fleet.
@@ -88,18 +90,37 @@ func (d *Dealer) Doubt() { d.doubted.Store(true) }
 
 // Run spreads the locks whenever it may, and recalls them while the previous release runs. It sends nothing once they are all spread.
 func (d *Dealer) Run(ctx context.Context) {
+	mixed := false
 	for interval := briskInterval; len(d.cluster.Topology().Shards) > 1; interval = min(interval*5/4, idleInterval) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-d.wake:
+		if d.rest(ctx, interval, mixed) {
 			interval = briskInterval
 			chans.Sleep(ctx, interval)
-		case <-time.After(interval):
 		}
-		b, mixed := d.belief.Load(), d.cluster.Mixed()
+		if ctx.Err() != nil {
+			return
+		}
+		b := d.belief.Load()
+		mixed = d.cluster.Mixed()
 		if d.doubted.Swap(false) || d.owed.Load() != 0 || !b.settled || mixed && !b.counts(wire.AllLots) || !mixed && b.recalled != 0 && time.Since(b.began) > recallLife/5 {
 			d.round(ctx)
+		}
+	}
+}
+
+// rest reports whether it was cut short, by a recall or by the previous release's return.
+func (d *Dealer) rest(ctx context.Context, interval time.Duration, wasMixed bool) (woken bool) {
+	for over := time.After(interval); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-over:
+			return false
+		case <-d.wake:
+			return true
+		case <-time.After(watchInterval):
+			if !wasMixed && d.cluster.Mixed() {
+				return true
+			}
 		}
 	}
 }
