@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/catalog"
+	"zoneproof/internal/node/schema"
 )
 
 const root = "../.."
@@ -32,6 +32,7 @@ var releases = []release{
 	{"0167ef1", "0167ef17fa0f5ffabd20af761815176a981ec989", 2},
 	{"0.2.0", "db2dfe5c6ad4bb3128ed7eb20fd926e927616ad3", 3},
 	{"0.3.0", "a36dd9d60fe308a8d6d99e0a4044d689725af3a9", 4},
+	{"0.3.1", "af828e42a11dbfe481feb482364b0c458b467b4b", 5},
 }
 
 func (r release) script() string { return filepath.Join("testdata", r.name+".sql") }
@@ -47,7 +48,7 @@ func eachRelease(t *testing.T, test func(*testing.T, release)) { eachSince(t, 1,
 
 // eachUpgradable runs a subtest for each release that this build runs beside.
 func eachUpgradable(t *testing.T, test func(*testing.T, release)) {
-	eachSince(t, catalog.LeastRevision, test)
+	eachSince(t, schema.Revision-1, test)
 }
 
 func eachSince(t *testing.T, revision int, test func(*testing.T, release)) {

@@ -33,6 +33,10 @@ func TestALossBeforeTheMigrationWithholdsUncheckedTables(t *testing.T) {
 		served := terse.Choose(withholds(), nil, errors.New("the table is served"))
 		require.NoError(t, schema.DoubtMarkedTables(t.Context(), conn))
 		require.True(t, withholds(), "a loss after the migration does")
-		knownbug.Expect(t, "lost-writes-break-a-constraint", served, "is served")
+		if r.revision == 4 {
+			knownbug.Expect(t, "lost-writes-break-a-constraint", served, "is served")
+		} else {
+			require.NoError(t, served)
+		}
 	})
 }

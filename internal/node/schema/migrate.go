@@ -21,7 +21,7 @@ import (
 // Revision numbers this release's SQL. Raise it with the first change to that
 // after a release. The previous release must still be able to lead a shard that
 // has it, so keep what that one calls and reads.
-const Revision = 5
+const Revision = 6
 
 // Founding and migrating run the same files, in one transaction and in this order:
 //
