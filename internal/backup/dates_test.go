@@ -105,7 +105,7 @@ func TestACommitThatWasDatedInThePastBarsNoEarlierMoment(t *testing.T) {
 	o.datePrefaces(time.Time{}, time.Time{})
 	t.Run("in backups of 0.3.0", func(t *testing.T) {
 		_, err := restore.NewPlan(t.Context(), o.to, at)
-		knownbug.Expect(t, "slow-clock-barred-earlier-moments", err, "a clock of shard 0 was set back")
+		knownbug.Limit(t, "slow-clock-barred-earlier-moments", err, "a clock of shard 0 was set back")
 	})
 }
 

@@ -85,7 +85,7 @@ func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
 	})
 	t.Run("one that came soon after", func(t *testing.T) {
 		next := readNumbers(t, conn, "SELECT nextval('soon')")[0]
-		knownbug.Expect(t, "restore-has-a-later-setval", terse.Choose(next == 1, nil, fmt.Errorf("it gives %d", next)), "it gives 1001")
+		knownbug.Limit(t, "restore-has-a-later-setval", terse.Choose(next == 1, nil, fmt.Errorf("it gives %d", next)), "it gives 1001")
 	})
 }
 
@@ -167,7 +167,7 @@ func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
 	})
 	t.Run("transactions", func(t *testing.T) {
 		left := len(readNumbers(t, conn, "SELECT id FROM halves"))
-		knownbug.Expect(t, "shards-restore-tears-a-transaction", terse.Choose(left%2 == 0, nil, fmt.Errorf("it has %d of 2 rows", left)), "1 of 2")
+		knownbug.Limit(t, "shards-restore-tears-a-transaction", terse.Choose(left%2 == 0, nil, fmt.Errorf("it has %d of 2 rows", left)), "1 of 2")
 	})
 }
 

@@ -158,7 +158,7 @@ func (s site) numberedTable() {
 	if named := s.value("SELECT relid::regclass::text FROM trail"); named != "trail" {
 		err = fmt.Errorf("the old number %s is no table's", named)
 	}
-	knownbug.Expect(s, "limits-of-the-stream", err, "the old number")
+	knownbug.Limit(s, "limits-of-the-stream", err, "the old number")
 }
 
 func (s site) lateDDL() {

@@ -62,13 +62,13 @@ func TestADumpKeepsWhatItsTextLeavesOut(t *testing.T) {
 	assert.Contains(s, said.String(), "public.books has an XML declaration")
 	s.Run("the order of a partition's foreign keys", func(t *testing.T) {
 		first := firstKey(t)
-		knownbug.Expect(t, "load-reorders-foreign-keys", terse.Choose(first == "spares", nil, errors.New(first+" comes first")), "removes comes first")
+		knownbug.Limit(t, "load-reorders-foreign-keys", terse.Choose(first == "spares", nil, errors.New(first+" comes first")), "removes comes first")
 	})
 	for object, query := range map[string]string{"notes": "SELECT many[1]::text FROM heirs", "twins": "SELECT declared::text FROM twins"} {
 		assert.Contains(s, said.String(), "public."+object+" has an XML declaration")
 		s.Run("the constant of "+object, func(t *testing.T) {
 			lost := !strings.HasPrefix(s.value(query), "<?xml")
-			knownbug.Expect(t, "load-changes-defaults", terse.Choose(lost, errors.New("its declaration is gone"), nil), "is gone")
+			knownbug.Limit(t, "load-changes-defaults", terse.Choose(lost, errors.New("its declaration is gone"), nil), "is gone")
 		})
 	}
 }

@@ -117,7 +117,7 @@ func (s site) partitionDeletedMeanwhile() {
 	script := s.stopAfterTheRoot()
 	s.do("DELETE FROM ones")
 	missed := s.load(script) == nil && s.value("SELECT k::text FROM orders") == "2"
-	knownbug.Expect(s, "resumed-load-skips-truncated-rows", terse.Choose(missed, errors.New("it ends with a partition empty"), nil), "partition empty")
+	knownbug.Limit(s, "resumed-load-skips-truncated-rows", terse.Choose(missed, errors.New("it ends with a partition empty"), nil), "partition empty")
 }
 
 func (s site) emptyPartitionRewrittenMeanwhile() {

@@ -189,5 +189,5 @@ func TestWriteThatIsLostInAPageWithNoPinIsFound(t *testing.T) {
 	s.value("CHECKPOINT")
 	s.flushAndCheck()
 	unseen := s.scrub(s.check) == nil && s.value("SELECT count(*) FROM public.h WHERE k + 0 = 7") == "2"
-	knownbug.Expect(t, "lost-writes-that-no-ledger-sees", terse.Choose(unseen, errors.New("a key is stored twice, and the scrub passes"), nil), "stored twice")
+	knownbug.Limit(t, "lost-writes-that-no-ledger-sees", terse.Choose(unseen, errors.New("a key is stored twice, and the scrub passes"), nil), "stored twice")
 }

@@ -99,7 +99,7 @@ func TestEntriesThatAVacuumDeletesForAnOldPageAreRefused(t *testing.T) {
 	passed := len(faults) == 0
 	s.checkAll()
 	require.NotEmpty(t, faults, "the vacuum's later change of the table shows the old page")
-	knownbug.Expect(t, "stale-page-kills-index-entries", terse.Choose(passed, errors.New("the entry's deletion may go to the replicas"), nil), "deletion may go")
+	knownbug.Limit(t, "stale-page-kills-index-entries", terse.Choose(passed, errors.New("the entry's deletion may go to the replicas"), nil), "deletion may go")
 }
 
 // usesUpTransactions takes more of them than PostgreSQL by default keeps the outcomes of in memory.
@@ -163,7 +163,7 @@ func TestALostCommitIsFoundBehindALaterOne(t *testing.T) {
 	if !errors.Is(err, scrub.ErrStale) {
 		require.NoError(t, err)
 	}
-	knownbug.Expect(t, "vacuum-spreads-a-lost-commit", terse.Choose(err == nil, errors.New("the scrub passes"), nil), "scrub passes")
+	knownbug.Limit(t, "vacuum-spreads-a-lost-commit", terse.Choose(err == nil, errors.New("the scrub passes"), nil), "scrub passes")
 }
 
 func TestBaseBackupTakesNothingStale(t *testing.T) {

@@ -41,7 +41,7 @@ func TestWhatOnlyItsOwnShardUnderstands(t *testing.T) {
 			last[behind] = update(behind, "", "SELECT pg_switch_wal()").Position
 		}
 		_, refusal := s.Connect(0).Exec(t.Context(), fmt.Sprintf("SELECT * FROM zoneproof.changes(1, '%s', 'moves')", last[0]))
-		knownbug.Expect(t, "limits-of-the-stream", terse.Choose(refusal == nil, errors.New("shard 1 took shard 0's position"), nil), "took")
+		knownbug.Limit(t, "limits-of-the-stream", terse.Choose(refusal == nil, errors.New("shard 1 took shard 0's position"), nil), "took")
 	})
 	t.Run("an OID", func(t *testing.T) {
 		update(1, "SELECT lo_unlink(lo_create(0)) FROM generate_series(1, 999);", "") // which sets its numbers apart
@@ -53,6 +53,6 @@ func TestWhatOnlyItsOwnShardUnderstands(t *testing.T) {
 		}
 		require.NoError(t, json.Unmarshal(update(1, "", "").After, &row))
 		require.NotZero(t, row.Relid)
-		knownbug.Expect(t, "limits-of-the-stream", terse.Choose(row.Relid == known, nil, errors.New("the line has shard 1's number")), "shard 1's")
+		knownbug.Limit(t, "limits-of-the-stream", terse.Choose(row.Relid == known, nil, errors.New("the line has shard 1's number")), "shard 1's")
 	})
 }

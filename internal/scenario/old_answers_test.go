@@ -45,7 +45,7 @@ func TestAnswersThatAnotherNodeContradicts(t *testing.T) {
 			}
 			require.NoError(t, errors.Join((<-flushed).err, (<-committed).err))
 		}
-		knownbug.Expect(t, "concurrent-commits-in-two-orders", err, "later record alone")
+		knownbug.Limit(t, "concurrent-commits-in-two-orders", err, "later record alone")
 	})
 	t.Run("a block on a replica", func(t *testing.T) {
 		var before, after answer
@@ -57,6 +57,6 @@ func TestAnswersThatAnotherNodeContradicts(t *testing.T) {
 			after = block.do("SELECT count(*) FROM arrivals")
 			return after.err == nil
 		})
-		knownbug.Expect(t, "replicas-block-grows-stale", terse.Choose(after.value == before.value, errors.New("it is over 5 s stale"), nil), "over 5 s")
+		knownbug.Limit(t, "replicas-block-grows-stale", terse.Choose(after.value == before.value, errors.New("it is over 5 s stale"), nil), "over 5 s")
 	})
 }

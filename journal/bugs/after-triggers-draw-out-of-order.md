@@ -1,5 +1,7 @@
 # An audit log's serials were not in the order of its rows (fixed for plain audit triggers)
 
+**What remains is a [stated limit](../../docs/sql.md#what-differs-from-one-postgresql).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** the developers, who took it for a limit. An independent tester of the known list then showed it in release 0.3.0.
 
 **How it showed.** An `AFTER` trigger logs each row of one insert under a serial. The last row, on another shard, got the lowest.
@@ -35,4 +37,4 @@ It does so only if its counters show that the trigger will fire. So there are no
 
 `TRUNCATE log RESTART IDENTITY` can deadlock with audited inserts on several shards. It did so as often before there were turns: 3 times in 8. The cause was not traced.
 
-**Tests.** In `TestWhatShardsDecideAlone`: `locks_of_AFTER_triggers` and `draws_of_AFTER_triggers`. The latter's `in_bulk` and `with_a_condition` are expected to fail. The other open cases have no test of their order.
+**Tests.** In `TestWhatShardsDecideAlone`: `locks_of_AFTER_triggers` and `draws_of_AFTER_triggers`. The latter's `in_bulk` and `with_a_condition` check the stated limit. The other open cases have no test of their order.

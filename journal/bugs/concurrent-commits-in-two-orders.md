@@ -1,5 +1,7 @@
 # Two concurrent commits can show in different orders
 
+**What remains is a [stated limit](../../docs/promises.md#p3-replica-reads-are-at-most-5-s-stale).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Open.**
 
 **Found by** a review of release 0.3.0's documented limits.
@@ -16,4 +18,4 @@ The developer expected a paused backend to stall the shard, but none of 30 pause
 **Why it stays.** So a fix seems possible, and was left unfinished. It must also cover `COMMIT PREPARED`, hidden writes and the node's own commits. The hard part is that a commit may still wait for another shard, for a global index's entries.
 Any wait under that lock would stop all of a shard's writes, which is worse than this bug.
 
-**Test.** `TestAnswersThatAnotherNodeContradicts/two_concurrent_commits` is expected to fail.
+**Test.** `TestAnswersThatAnotherNodeContradicts/two_concurrent_commits` checks the stated limit.

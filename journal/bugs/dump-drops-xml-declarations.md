@@ -1,4 +1,6 @@
-# A dump drops the first line of XML documents (partly open)
+# A dump drops the first line of XML documents
+
+**What remains is a [stated limit](../../docs/moving.md#as-with-pg_dump).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** looking for [the same mistake](follow-drops-xml-declarations.md) elsewhere. `pg_dump` has it too.
 
@@ -14,5 +16,5 @@ Before that, such a table is read once more, and is copied plainly if it has row
 **Still open.** Another role's table is copied plainly if its indexes or statistics call a user's function, and the dump names it. Planning any query of it would run that code as the role that dumps.
 `COPY` of a table has no other way: its binary format drops the line too. `SET ROLE` can be undone by the code, and a session of that role would not share the dump's snapshot.
 
-**Test.** `TestXMLMovesWhole`, whose subtest under another role's code is expected to fail.
+**Test.** `TestXMLMovesWhole`, whose subtest under another role's code checks the stated limit.
 An independent reviewer found it stricter than before the fixes: the earlier expected failure is now a check, which failed when tables with an `oid` were copied plainly.

@@ -1,8 +1,10 @@
-# Late consumers, other shards' positions, and `oid` columns (open)
+# Late consumers, other shards' positions, and `oid` columns
+
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** a review of release 0.3.0, which counted documented limits as bugs. No fix was built. [The stream's limits](../decisions/stream-limits.md) has what was weighed.
 
-| How it shows | Cause | Test, expected to fail |
+| How it shows | Cause | Test of the stated limit |
 |---|---|---|
 | A consumer that is past the retention gets 72000, and needs a new snapshot | A stalled consumer may hold nothing back, and disks are finite | `TestAReaderFarBehindGetsEveryChange` |
 | A shard takes another's position if it has a line there too, and its consumer then misses changes | A line's position doesn't name its shard, and seats of earlier releases must give the same bytes | `TestWhatOnlyItsOwnShardUnderstands/a_position` |

@@ -1,4 +1,6 @@
-# A dump or a load changed defaults (partly open)
+# A dump or a load changed defaults
+
+**What remains is a [stated limit](../../docs/moving.md#as-with-pg_dump).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** an independent tester of the operator's tools. Release 0.3.0 has it, and so does `pg_dump`.
 
@@ -13,4 +15,4 @@
 
 **Cost.** Two queries of the catalogs, and one for each such constant.
 
-**Tests.** `TestAMoveKeepsTheOrderOfForeignKeysAndChangesNoConstant` and `TestADumpKeepsWhatItsTextLeavesOut`, whose subtests are expected to fail.
+**Tests.** `TestAMoveKeepsTheOrderOfForeignKeysAndChangesNoConstant` and `TestADumpKeepsWhatItsTextLeavesOut`, whose subtests check the stated limit.

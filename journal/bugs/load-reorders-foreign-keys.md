@@ -1,5 +1,7 @@
 # A load gave foreign keys another order
 
+**What remains is a [stated limit](../../docs/moving.md#as-with-pg_dump).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** an independent tester of the operator's tools. Release 0.3.0 has it.
 
 **How it showed.** After `load --follow`, or a `dump` and a `load`, a `DELETE` that had worked got 23503, or removed a row that the source kept.
@@ -13,4 +15,4 @@
 **Cost.** One query of the catalogs.
 
 **Tests.** `TestAMoveKeepsTheOrderOfForeignKeysAndChangesNoConstant` and `TestADumpKeepsWhatItsTextLeavesOut`.
-The latter's subtest `the_order_of_a_partition's_foreign_keys` is expected to fail: after the load, a row that breaks both keys is refused by the other one.
+The latter's subtest `the_order_of_a_partition's_foreign_keys` checks the stated limit: after the load, a row that breaks both keys is refused by the other one.

@@ -1,5 +1,7 @@
 # A lookup missed rows that a shard's restore brings back
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** an independent tester of backups, in release 0.3.0.
 
 **How it shows.** `backup restore-shard` takes back an update whose old entry a sweep has since removed from another shard. A scan finds the row, but a `SELECT` or `DELETE` by the global index doesn't.
@@ -15,4 +17,4 @@ Marking the index on all shards was rejected, since every lookup would then ask 
 **Limit.** Until those entries are written, a router that has not heard from the shard since the vouch can still miss such a row.
 
 **Test.** `TestARestoredShardAgreesWithTheOthers/lookups`.
-`TestARouterThatMissedAVouchFindsTheRowsThatItBroughtBack` shows the limit, and is expected to fail.
+`TestARouterThatMissedAVouchFindsTheRowsThatItBroughtBack` shows the limit, and checks the stated limit.

@@ -1,5 +1,7 @@
 # Losses that no running process can see
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** the developers. These stay open, since in each the cluster is in a state that it could also have reached with no loss. To refuse there would be to refuse after an ordinary fault.
 
 | Loss | It looks just like | What is done |

@@ -1,5 +1,7 @@
 # Two kinds of lost write passed the ledger (fixed)
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 Both need a disk that loses a write, under a file system with no checksums. [The ledger](../decisions/ledger.md) found neither.
 
 ## Between two changes under one checkpoint
@@ -30,7 +32,7 @@ So the cost is below what that resolves: a look-up for each record, and six syst
 - Against another program that writes into the data's files, since that changes the kernel's copy too. Our first test did just that, so it now puts the old page back only if the kernel can drop its own.
 
 **Tests.** `TestWriteThatIsLostBetweenCheckpointsIsNeverReadBack`, `TestManyPinsAreFreedOnceTheDiskHasTheirPages`.
-`TestWriteThatIsLostInAPageWithNoPinIsFound` locks no page, and is expected to fail.
+`TestWriteThatIsLostInAPageWithNoPinIsFound` locks no page, and checks the stated limit.
 
 ## `pg_multixact`
 

@@ -1,4 +1,6 @@
-# One subquery gave each shard another value (partly open)
+# One subquery gave each shard another value
+
+**What remains is a [stated limit](../../docs/sql.md#what-differs-from-one-postgresql).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **How it showed.** A tester of the core ran `UPDATE t SET v = (SELECT id FROM ref ORDER BY rank LIMIT 1)` with a tie, and two values were stored. One failed insert and a vacuum had left the copies in different orders.
 
@@ -55,4 +57,4 @@ Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, 
 
 **Not taken.** A stored `max` with an order would lose its index in every statement, which is how the undone fix failed. Putting a view's query in its place works only for its owner, and changes what `schema.view.column` and its row type mean.
 
-**Still open.** Spellings in a view or a policy. Sums in one that is older than its table's conversion or than this fix, or that was made in a `DO` block, and a view's own sum where a subquery reads that view. Both in a function. And the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.
+**Still open.** Spellings in a view or a policy. Sums in one that is older than its table's conversion or than this fix, or that was made in a `DO` block, and a view's own sum where a subquery reads that view. Both in a function. And the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` checks the stated limit.

@@ -1,4 +1,6 @@
-# A query reads a page whose write was lost (open)
+# A query reads a page whose write was lost
+
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** the developers, who had listed it as a limit.
 
@@ -12,4 +14,4 @@ If the page was [not pinned](lost-writes-that-no-ledger-sees.md) and changes aga
 
 **What to do.** Keep the data on a file system with checksums, which turns the read into an error.
 
-**Test.** `TestNoQueryReadsAStalePage` is expected to fail.
+**Test.** `TestNoQueryReadsAStalePage` checks the stated limit.

@@ -1,4 +1,6 @@
-# `pg_stat_activity` silently lacked a replaced router's sessions (partly open)
+# `pg_stat_activity` silently lacked a replaced router's sessions
+
+**What remains is a [stated limit](../../docs/sql.md#what-differs-from-one-postgresql).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Symptom.** During an upgrade, clients that stayed on a router's old process were missing, with no warning.
 
@@ -12,4 +14,4 @@ A sibling of an earlier release has no way to be asked, so the asker then warns 
 **A silent router's clients can't be listed.** A router that is dead has none, and one that is paused or slow keeps them. Both look the same to all other processes, so any list is wrong in one case.
 An error would be true, but would take the view away whenever a zone is down. The warning names the router.
 
-**Tests.** `TestUpgradeAndRollbackCauseNoError` in `internal/host`, `TestAListWarnsOfAProcessThatGivesNoAnswer` and `TestASiblingIsAskedOrElseCountsAsDeafWhileItLives`. `TestStatisticsAreTheClusters/a_silent_router's_client` is expected to fail.
+**Tests.** `TestUpgradeAndRollbackCauseNoError` in `internal/host`, `TestAListWarnsOfAProcessThatGivesNoAnswer` and `TestASiblingIsAskedOrElseCountsAsDeafWhileItLives`. `TestStatisticsAreTheClusters/a_silent_router's_client` checks the stated limit.

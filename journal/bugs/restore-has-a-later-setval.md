@@ -1,4 +1,6 @@
-# A restore has a `setval` from after its moment (open in part)
+# A restore has a `setval` from after its moment
+
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -24,4 +26,4 @@ Another independent tester judged the second test's staging after the failed att
 
 **Cost.** A plan reads one more chunk, or all the WAL of a long transaction that ran alone.
 
-**Tests.** `TestARestoreHasNoLaterSetval`, and `TestARestoredSequenceHasItsDrawsButNoLaterJump`, whose last part is expected to fail.
+**Tests.** `TestARestoreHasNoLaterSetval`, and `TestARestoredSequenceHasItsDrawsButNoLaterJump`, whose last part checks the stated limit.

@@ -1,5 +1,7 @@
 # A second vouch under a slow clock lowered the stream's positions
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** an independent tester of the promises, under wrong clocks.
 
 **How it showed.** A lossy vouch lost an earlier one, on seats whose clocks were an hour behind. Positions fell, and a consumer with lost changes got 22023 instead of 72000, though the routers remembered the first vouch.

@@ -1,4 +1,6 @@
-# Serials can fall between routers (open)
+# Serials can fall between routers
+
+**What remains is a [stated limit](../../docs/sql.md#what-differs-from-one-postgresql).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** the developers, who took it for a limit.
 
@@ -11,4 +13,4 @@ So each insert would need other shards, and would stop when those refuse, agains
 
 On one PostgreSQL such a reader also misses rows, whenever two transactions commit in another order than they drew. The [change stream](../../docs/changes.md) misses none.
 
-**Test.** `TestSerialsRiseBetweenRouters` is expected to fail.
+**Test.** `TestSerialsRiseBetweenRouters` checks the stated limit.

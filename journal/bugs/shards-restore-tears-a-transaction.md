@@ -1,4 +1,6 @@
-# A shard's restore leaves half of a transaction (open)
+# A shard's restore leaves half of a transaction
+
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** the developers, who described it in the manual of release 0.3.0.
 
@@ -12,4 +14,4 @@ Nor can the other parts be taken back alone, since later commits may have read t
 
 **Left to try.** Naming the torn transactions from the other shards' WAL, which would mend none. A constraint that one breaks is [no longer served](lost-writes-break-a-constraint.md).
 
-**Test.** `TestARestoredShardAgreesWithTheOthers/transactions` is expected to fail.
+**Test.** `TestARestoredShardAgreesWithTheOthers/transactions` checks the stated limit.

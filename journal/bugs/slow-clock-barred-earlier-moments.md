@@ -1,5 +1,7 @@
 # A clock that was behind barred the restore of earlier moments
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** an independent tester of the fixes to restores, before any release had it.
 
 **Symptom.** A quiet shard has a bad `DELETE`. Later its primary's clock is 50 s behind for one commit. A restore to just before the `DELETE` is refused.
@@ -15,4 +17,4 @@ No rows are out of reach, since the shard had no commit between the earlier mome
 
 **Cost.** A restore reads each chunk that has such a date. If two clocks were ahead, a commit in the one round after they were set right no longer gives that away.
 
-**Test.** `TestACommitThatWasDatedInThePastBarsNoEarlierMoment`, whose part for 0.3.0 is expected to fail.
+**Test.** `TestACommitThatWasDatedInThePastBarsNoEarlierMoment`, whose part for 0.3.0 checks the stated limit.

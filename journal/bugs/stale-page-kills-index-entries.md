@@ -1,5 +1,7 @@
 # One read of a zeroed page hid its row on all three seats
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** an independent tester of storage and recovery, in release 0.3.0.
 
 **How it showed.** A table's page was zeroed on the primary's disk, and a client selected a row by its key. A scrub then mended that seat. Yet no seat found the row by its key again, and all took the key a second time.
@@ -20,4 +22,4 @@ A sound disk can also lack the page, if a later record has truncated or dropped 
 **What stays.** A vacuum can delete entries because of a page that is old and not blank, with no image of the mark. A write that the disk has just lost can't do that, since its page is pinned.
 
 **Test.** `TestEntriesThatAStalePageKillsAreRefused`, for B-trees with and without shared entries, hash and GiST indexes, and for the three ways in which a sound page goes away.
-`TestEntriesThatAVacuumDeletesForAnOldPageAreRefused` is expected to fail: the check passes the index's record, and objects only to the vacuum's later change of the table.
+`TestEntriesThatAVacuumDeletesForAnOldPageAreRefused` checks the stated limit: the check passes the index's record, and objects only to the vacuum's later change of the table.

@@ -1,5 +1,7 @@
 # A vacuum deleted rows whose commit one disk had lost
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **Found by** an independent tester of storage and recovery, in release 0.3.0.
 
 **How it showed.** The primary's disk lost a write of `pg_xact`, and PostgreSQL read that page back before a scrub did. A vacuum took 40 confirmed rows for aborted, and both replicas replayed their removal.
@@ -18,4 +20,4 @@ We first meant to refuse a pruning of a row whose commit the ledger has seen. Th
 **What stays.** The ledger counts a page's commits. So on the page in use, a few lost ones can hide behind as many later ones until the next checkpoint.
 
 **Tests.** `TestVacuumKeepsRowsWhoseCommitTheDiskHasLost`, `TestALedgerIsStillYoungAfterARestart`. The tester's script waits for PostgreSQL to evict the page, which no longer happens. So it was staged again with a checkpoint to write the page.
-`TestALostCommitIsFoundBehindALaterOne` writes such a page in use by hand, and is expected to fail.
+`TestALostCommitIsFoundBehindALaterOne` writes such a page in use by hand, and checks the stated limit.

@@ -1,5 +1,7 @@
 # A vouch that lost writes set sequences back
 
+**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+
 **How it showed.** A tester of the operator's tools wiped two seats of shard 0, and vouched for the third, which lacked the last writes. A serial key was then given again, though its row was safe on shard 1.
 
 **Cause.** A sequence's position is among the lost writes. The values that were drawn are on other shards, or with clients.
@@ -16,4 +18,4 @@ A primary of an earlier release stops none.
 
 **Cost.** Inserts that draw on that shard fail until the operator acts, even if nothing was lost. Without a vouch, one look at the catalog when a primary begins.
 
-**Tests.** `TestNoKeyIsGivenAgainAfterAVouch`, which got a key from the old position without the fix, and `TestAVouchForARebootedSeatStopsNoSequence`. `TestNoValueOfACycleIsGivenAgainAfterAVouch` is expected to fail.
+**Tests.** `TestNoKeyIsGivenAgainAfterAVouch`, which got a key from the old position without the fix, and `TestAVouchForARebootedSeatStopsNoSequence`. `TestNoValueOfACycleIsGivenAgainAfterAVouch` checks the stated limit.

@@ -1,4 +1,6 @@
-# A write that reads from other shards drew before its defaults did (open for triggers)
+# A write that reads from other shards drew before its defaults did
+
+**What remains is a [stated limit](../../docs/sql.md#what-differs-from-one-postgresql).** [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** the developers, who took it for a limit.
 
@@ -17,4 +19,4 @@ A trigger's draws come in turn only if each row is a statement of its own, and i
 **A failed attempt.** An insert whose table's code draws from the same sequence kept its calls in the last step, if one shard could run that. No such step had a route, since the planner ties a statement's own `nextval` to shard 0.
 To lift that would change the route of every statement that calls it, and was not tried. It would not help rows of several shards.
 
-**Test.** `TestDrawsOnSeveralBackends/a_write_and_its_default`. Its last step is expected to fail.
+**Test.** `TestDrawsOnSeveralBackends/a_write_and_its_default`. Its last step checks the stated limit.

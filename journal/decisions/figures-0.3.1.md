@@ -1,6 +1,16 @@
 # What the fixes of 0.3.1 cost the sale
 
-[Performance](../../docs/performance.md#what-031-costs) has the method and the medians. Semicolons divide the runs, in their order. The host withheld 1 to 59 core-seconds in each.
+[Performance](../../docs/performance.md) has the method. These are the medians and ranges:
+
+| | 0.3.0 | 0.3.1 | Target |
+|---|---|---|---|
+| Stall in ms at 27 lost zones, with 4 shards | 563 (319-800) | 754 (316-1,150) | 500, at worst 750: **missed** |
+| When the zone returns | 231 (73-642) | 359 (161-706) | At worst 500: **missed** |
+| Broken connections; 08007 | 0; 0 | 0; 0 | None: met |
+| Requests a second per core, with one shard and five reads to a checkout | 1,717 (1,128-1,783) | 1,830 (1,395-1,949) | |
+| With a zone down | 2,765 (2,335-2,830) | 2,743 (2,092-2,964) | |
+
+Below, semicolons divide the runs, in their order. The host withheld 1 to 59 core-seconds in each.
 
 These are the longest checkouts in ms, for zones a, b and c.
 

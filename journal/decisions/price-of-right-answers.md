@@ -83,7 +83,7 @@ These get 0A000. Most could give another answer than PostgreSQL's.
 | `CREATE INDEX CONCURRENTLY` with a function that uses other shards' rows | |
 | `UPDATE pg_settings` | Use `SET` |
 | A dynamic `SET ... TO DEFAULT` of a name that the connection gave at start-up | Use `set_config` with a null value |
-| Off shard 0: casting a `regclass` or the like to a number or back, comparing it with a computed number or one from 16384 up, or reading or copying most such types in binary format. [Some ways remain](../../README.md#known-issues) | Cast it to `text`, or compare it with `'name'::regclass` |
+| Off shard 0: casting a `regclass` or the like to a number or back, comparing it with a computed number or one from 16384 up, or reading or copying most such types in binary format. [Some ways remain](../../docs/known-issues.md) | Cast it to `text`, or compare it with `'name'::regclass` |
 | A cursor `WITH HOLD` in a function or a `DO` block | Send `DECLARE` as a statement of its own |
 | `LOCK` of a sharded or reference table in a function or a `DO` block; a second shard in a transaction that has `SET CONSTRAINTS` in one | Send it as a statement of its own |
 | The commit after code that may set a name for the session, and leaves it at the value that a `SET LOCAL` gave it | Set it in only one of those ways |
@@ -163,3 +163,34 @@ The main costs are below. Each bug's entry in the [journal](../bugs) has its own
 | Comparing a shard's seats, about once an hour | On each seat a checkpoint, a reading of its data at up to 16 MB a second, and 1 to 2 s of CPU for each GB |
 | A cut between two zones | One zone's routers may carry all clients, and the others' sessions end once |
 | `dump --live` | A backend and a snapshot on every shard until it ends |
+
+## What the fixes of 0.3.1 cost
+
+Those with no figure were not measured.
+
+- **A zone's loss or return [stalls checkouts longer](figures-0.3.1.md).**
+- A line of the change stream comes about 30 ms after its commit, in place of 4, since two seats must have it on disk.
+- While only one seat has the stream's slot and another is making one, writers that have run for a second get 40001.
+- A rewind reads all of its seat's data. A base backup reads each page twice. A move's source writes its rows once more.
+- PostgreSQL takes up to 120 MB more memory on a busy shard, to keep the outcomes of transactions.
+- Each statement of DDL takes one more round to each shard. Once you have a function that is not in C, it replaces all backends.
+- A batch under a `LIMIT`, or an insert that looks its key up, first locks its table on one shard, and so usually commits in two phases.
+- Off shard 0, a reference table's checks see its owner as `current_user` in a statement that may write through a `SECURITY DEFINER` function, and
+  in code after [some foreign keys between two owners](../bugs/unrelated-key-takes-copies-from-the-client.md).
+- A planned failover, and some others, first [finish the winner's restartpoint](../bugs/failover-waits-for-a-restartpoint.md), or restart its PostgreSQL after 3 s.
+- While a statement that names no key runs, a commit to its tables can wait for one across shards.
+- Behind a door, a block that writes and has a `SET LOCAL` or an open cursor takes one more round trip.
+- **Just after a commit across shards, a replica read of several shards waits up to 0.3 s.** While such commits keep coming, it reads primaries.
+  A `READ ONLY` block that has used `now()` or a cursor can then get 40001.
+- DDL and maintenance that rewrite, index or validate a table read it twice.
+- Inserts that waited for a transaction which locked their table and called `setval` draw again. A `COPY` that has drawn, or a block that has
+  used its shard, gets 40001.
+- An `INSERT` with a plain audit trigger takes about 3 ms for each change of shard among its rows, a round trip to each shard, and one more.
+- A new primary serves no sooner than 50 ms after its election. On a quiet shard, a statement of a transaction that has written waits a round
+  trip to a replica. Nearly all do if both replicas are over 40 ms away.
+- A domain's checks run again on values that pass between shards. One that a stored value may fail, such as a `NOT VALID` one, runs only if the statement [can tell the type](../bugs/gathered-value-loses-its-domain.md), or seems to, as by a function for it or an `ARRAY`. It can then fail with 23514, even where 0.3.0 was right.
+- A script of `pg_dump` whose code needs its last grants is first read to its end, into `TMPDIR`.
+- Past 5,000 keys on its shard, `isolate` builds an index, and so waits for open transactions.
+- After a superuser's cut-over, the source refuses to make or alter tables. After another role's, it refuses a few writes with 0A000, in place of 25006.
+- A node spends 3 µs on each page image in the WAL. A reference table's row takes about 50 µs longer to write.
+- While one shard's backups stand still, `backup expire` removes nothing newer from the others.

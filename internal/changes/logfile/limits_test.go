@@ -9,5 +9,5 @@ import (
 
 func TestAReaderFarBehindGetsEveryChange(t *testing.T) {
 	_, err := read(filled(t, t.TempDir(), 300), at(1, 3))
-	knownbug.Expect(t, "limits-of-the-stream", err, changes.ErrGone.Error())
+	knownbug.Limit(t, "limits-of-the-stream", err, changes.ErrGone.Error())
 }

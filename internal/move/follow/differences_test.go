@@ -97,7 +97,7 @@ func TestXMLMovesWhole(t *testing.T) {
 	}
 	t.Run("under another role's code", func(t *testing.T) {
 		require.Contains(t, dump, "<coded/>")
-		knownbug.Expect(t, "dump-drops-xml-declarations", terse.Choose(strings.Contains(dump, "?><coded/>"), nil, errors.New("it has no declaration")), "no declaration")
+		knownbug.Limit(t, "dump-drops-xml-declarations", terse.Choose(strings.Contains(dump, "?><coded/>"), nil, errors.New("it has no declaration")), "no declaration")
 	})
 }
 

@@ -68,7 +68,7 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 	c.must(keys.Replace("INSERT INTO deeds SELECT CASE n % 3 WHEN 0 THEN KB ELSE KA END, n FROM generate_series(100, 500) n"))
 	falls := c.must("SELECT count(*) > 0 FROM (SELECT n < lag(n) OVER (ORDER BY id) AS falls FROM annals) AS logged WHERE falls")
 	t.Run("in bulk", func(t *testing.T) {
-		knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[f]", falls), "gives [t]")
+		knownbug.Limit(t, "after-triggers-draw-out-of-order", unlike("[f]", falls), "gives [t]")
 	})
 
 	c.must("CREATE OR REPLACE TRIGGER record AFTER UPDATE ON deeds FOR EACH ROW EXECUTE FUNCTION record()")
@@ -81,7 +81,7 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 	c.must("DELETE FROM annals")
 	c.must(keys.Replace("INSERT INTO deeds VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4) ON CONFLICT (k, n) DO UPDATE SET n = excluded.n"))
 	t.Run("with a condition", func(t *testing.T) {
-		knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
+		knownbug.Limit(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
 	})
 }
 
@@ -179,7 +179,7 @@ func testValueOfASubquery(t *testing.T, s servers) {
 	assert.NoError(t, unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")))
 	w.cluster.must(`CREATE VIEW spelled AS SELECT k, length((SELECT max(round(1.0, id)) FROM weights)::text) FROM loads;
 		UPDATE loads SET total = length FROM spelled WHERE spelled.k = loads.k`)
-	knownbug.Expect(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
+	knownbug.Limit(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
 }
 
 func testTodayInAMadeUpZone(t *testing.T, s servers) {

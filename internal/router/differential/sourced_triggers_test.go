@@ -67,7 +67,7 @@ func testDrawsOfAWriteAndItsDefault(t *testing.T, s servers) {
 
 	c.must(`CREATE FUNCTION pair() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.b := nextval('pairs_b_seq'); RETURN new; END $$;
 		CREATE TRIGGER pair BEFORE INSERT ON pairs FOR EACH ROW EXECUTE FUNCTION pair()`)
-	knownbug.Expect(t, "write-draws-before-its-defaults", unlike("[abab]", turns("pairs", "SELECT KB, DRAW FROM wanted WHERE k = KB")), "gives [aabb]")
+	knownbug.Limit(t, "write-draws-before-its-defaults", unlike("[abab]", turns("pairs", "SELECT KB, DRAW FROM wanted WHERE k = KB")), "gives [aabb]")
 }
 
 func TestSerialsRiseBetweenRouters(t *testing.T) {
@@ -81,5 +81,5 @@ func TestSerialsRiseBetweenRouters(t *testing.T) {
 		last := first.must(keys.Replace("INSERT INTO sales SELECT KA FROM generate_series(1, 9) RETURNING id"))[8][0]
 		err = unlike("[t]", second.must(keys.Replace("INSERT INTO sales VALUES (KB) RETURNING id > "+last)))
 	}
-	knownbug.Expect(t, "serials-fall-between-routers", err, "gives [f]")
+	knownbug.Limit(t, "serials-fall-between-routers", err, "gives [f]")
 }

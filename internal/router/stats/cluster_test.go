@@ -223,6 +223,6 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 	assert.Equal(t, []string{"no answer from router:2 (1 in all), whose sessions are missing"}, owner.notices)
 	t.Run("a silent router's client", func(t *testing.T) {
 		err := owner.QueryRow(t.Context(), "SELECT pid FROM pg_stat_activity WHERE pid = $1", unheard.pid()).Scan(new(int))
-		knownbug.Expect(t, "replaced-routers-sessions", err, "no rows")
+		knownbug.Limit(t, "replaced-routers-sessions", err, "no rows")
 	})
 }

@@ -20,7 +20,7 @@ func (s *shard) expectWrong(entry, got, right, wrong string) {
 	if got != right {
 		err = fmt.Errorf("it gives %q", got)
 	}
-	knownbug.Expect(s.t, entry, err, fmt.Sprintf("gives %q", wrong))
+	knownbug.Limit(s.t, entry, err, fmt.Sprintf("gives %q", wrong))
 }
 
 func TestNoQueryReadsAStalePage(t *testing.T) {

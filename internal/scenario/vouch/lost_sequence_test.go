@@ -80,7 +80,7 @@ func TestNoValueOfACycleIsGivenAgainAfterAVouch(t *testing.T) {
 		}
 		return terse.Choose(pgsql.State(again) == "22012", nil, again)
 	})
-	knownbug.Expect(t, "vouch-sets-sequences-back", again, "division by zero")
+	knownbug.Limit(t, "vouch-sets-sequences-back", again, "division by zero")
 }
 
 func TestRepeatedDDLGivesNoKeyAgain(t *testing.T) {

@@ -55,7 +55,7 @@ func TestAMapThatIsWronglyTrustedServesNoRowThatHasMoved(t *testing.T) {
 	t.Parallel()
 	c, key := loseFirstStep(t)
 	c.eventually(func() error { return c.beneath(c.Primary(0), "SELECT zoneproof.trust_map()") })
-	knownbug.Expect(t, "losses-that-no-process-can-see", c.verdict(fmt.Sprintf("SELECT 1 / (1 - count(*)) FROM t WHERE k = %d", key)), divisionByZero)
+	knownbug.Limit(t, "losses-that-no-process-can-see", c.verdict(fmt.Sprintf("SELECT 1 / (1 - count(*)) FROM t WHERE k = %d", key)), divisionByZero)
 }
 
 func TestAShardThatLostItsFirstStepTakesNoWriteThatItMustDrop(t *testing.T) {

@@ -162,7 +162,7 @@ func TestOldDisksThatNoRouterKnowsOfLoseNoWriteInSilence(t *testing.T) {
 	c.Start(c.SaveDisk(c.Kill(seatsOfShard0...)...)...)
 	c.insert(1, 1)
 	c.rollBackUnseenBy(everyRouter...)
-	knownbug.Expect(t, "losses-that-no-process-can-see", c.verdict("SELECT 1 / count(*) FROM t"), divisionByZero)
+	knownbug.Limit(t, "losses-that-no-process-can-see", c.verdict("SELECT 1 / count(*) FROM t"), divisionByZero)
 }
 
 const divisionByZero = "22012"

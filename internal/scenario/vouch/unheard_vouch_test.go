@@ -53,5 +53,5 @@ func TestARouterThatMissedAVouchFindsTheRowsThatItBroughtBack(t *testing.T) {
 		err = c.ask(find)
 		return err == nil || pgsql.State(err) == "22012"
 	}, patience, tick)
-	knownbug.Expect(t, "lookup-misses-restored-rows", terse.Choose(err == nil, nil, errors.New("the other router finds no row")), "finds no row")
+	knownbug.Limit(t, "lookup-misses-restored-rows", terse.Choose(err == nil, nil, errors.New("the other router finds no row")), "finds no row")
 }

@@ -48,7 +48,7 @@ func TestPositionsRiseOverALostVouchOfUnknownDate(t *testing.T) {
 			if base(second, c.second) <= base(first, c.recorded) {
 				err = errors.New("positions do not rise")
 			}
-			knownbug.Expect(t, "second-vouch-lowers-positions", err, "positions do not rise")
+			knownbug.Limit(t, "second-vouch-lowers-positions", err, "positions do not rise")
 		})
 	}
 }
