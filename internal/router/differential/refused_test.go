@@ -48,9 +48,9 @@ func testPromises(t *testing.T, s servers) {
 		CREATE VIEW total AS SELECT sum(n) FROM parent;
 		CREATE VIEW crossed AS SELECT child.k, n FROM child JOIN parent ON parent.k = other`))
 	w.cluster.refused(lines(keys.Replace(`
-		CREATE UNLOGGED TABLE fast (k int)
-		ALTER TABLE parent SET UNLOGGED
-		CREATE UNLOGGED SEQUENCE fast
+		CREATE SCHEMA fast CREATE UNLOGGED TABLE fast (k int)
+		DO 'BEGIN ALTER TABLE parent SET UNLOGGED; END'
+		DO 'BEGIN CREATE UNLOGGED SEQUENCE fast; END'
 		ALTER TABLE parent ADD UNIQUE (n) DEFERRABLE
 		CREATE UNIQUE INDEX ON parent (n) NULLS NOT DISTINCT
 		CREATE UNIQUE INDEX CONCURRENTLY ON parent (n)

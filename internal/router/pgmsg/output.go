@@ -113,6 +113,11 @@ func (o *Output) Warn(e *pgconn.PgError) {
 	o.Send((*pgproto3.NoticeResponse)(Response(e, "WARNING")))
 }
 
+// Notify adds a notice.
+func (o *Output) Notify(e *pgconn.PgError) {
+	o.Send((*pgproto3.NoticeResponse)(Response(e, "NOTICE")))
+}
+
 // Spill flushes once too much is held. It blocks while the client doesn't read.
 func (o *Output) Spill() {
 	if len(o.Buffer) >= heldBytes && (!o.HoldsTag || o.tagEnd+o.noticed != o.Position()) {

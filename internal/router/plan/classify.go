@@ -16,6 +16,12 @@ import (
 )
 
 func classify(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
+	if plan := planLogged(s.SQL, ast.Unwrap(node)); plan != nil {
+		return plan, nil
+	}
+	if plan, err := planFromQuery(n, ast.Unwrap(node)); plan != nil || err != nil {
+		return plan, err
+	}
 	switch stmt := ast.Unwrap(node).(type) {
 	case *pg.SelectStmt:
 		if plan, err := planLoneCall(n, s, stmt); plan != nil || err != nil {

@@ -74,7 +74,7 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			CREATE TEMP TABLE x ()
 			CREATE TABLE pg_temp.x ()
 			CREATE SCHEMA s CREATE UNLOGGED TABLE x ()
-			ALTER TABLE t SET UNLOGGED
+			CREATE UNLOGGED TABLE x (k int) PARTITION BY HASH (k)
 			DECLARE c CURSOR WITH HOLD FOR SELECT pg_advisory_lock(1)
 			SELECT pg_try_advisory_lock(k) FROM t WHERE k = 1
 			SELECT pg_advisory_lock(opaque())
@@ -99,8 +99,10 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			SELECT set_config($1, 'c', false), 1
 			SELECT 1, set_config('a.b', 'c', $1)
 			SET seed = 0.5
-			CREATE TABLE x AS SELECT 1
-			SELECT 1 INTO x UNION SELECT 2
+			CREATE TABLE x AS EXECUTE p
+			SELECT 1 INTO TEMP x UNION SELECT 2
+			EXPLAIN CREATE TABLE x AS SELECT 1
+			SELECT 1 UNION SELECT 2 INTO x
 			CREATE MATERIALIZED VIEW m AS SELECT 1
 			SELECT lastval()
 			SELECT zoneproof.shard_table(relname, 'k') FROM pg_class

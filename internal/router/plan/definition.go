@@ -57,8 +57,8 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 	if !definitions[name] && !maintenance[name] {
 		return nil, sqlerr.Unsupported("this kind of statement ("+name+")", "See docs/sql.md for the statements that work.")
 	}
-	if len(n.Path) > 0 && n.Path[0] == ast.TemporarySchema {
-		return nil, errTemporary
+	if err := checkPath(n); err != nil {
+		return nil, err
 	}
 	if plan, err := planConcurrent(n, stmt); plan != nil {
 		plan.placement.refusal, plan.placement.rebuilds = checkCodeOfDefinition(n, stmt), rebuiltBy(stmt)
@@ -89,6 +89,11 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 		plan.placement.refusal = cmp.Or(plan.placement.refusal, refusal)
 	}
 	return plan, nil
+}
+
+// checkPath refuses a search path under which new objects are temporary.
+func checkPath(n naming.Names) error {
+	return terse.Choose(len(n.Path) > 0 && n.Path[0] == ast.TemporarySchema, errTemporary, nil)
 }
 
 // checkCodeOfDefinition refuses DDL that runs code on every shard, unless that
@@ -176,7 +181,7 @@ func checkClause(node proto.Message) error {
 	switch clause := node.(type) {
 	case *pg.RangeVar:
 		persistence := clause.GetRelpersistence()
-		return terse.Choose(persistence == "t" || persistence == "u" || clause.GetSchemaname() == ast.TemporarySchema, errTemporary, nil)
+		return terse.Choose(persistence == "t" || persistence == unlogged || clause.GetSchemaname() == ast.TemporarySchema, errTemporary, nil)
 	case *pg.AlterTableCmd:
 		return terse.Choose(clause.GetSubtype() == pg.AlterTableType_AT_SetUnLogged, errTemporary, nil)
 	case *pg.CreateFunctionStmt:

@@ -10,14 +10,14 @@ var (
 		"Unsharded tables, sequences and advisory locks live on shard 0. Use them in a statement of their own.")
 	errUnreadableKey = sqlerr.Unsupported("routing by a key of this type or spelling",
 		"Give the key in its column's own type: an integer, a uuid, or text with no length or padding.")
-	errTemporary = sqlerr.Unsupported("a temporary or unlogged object",
+	errTemporary = sqlerr.Unsupported("a temporary object, or UNLOGGED in this place,",
 		"It would not survive a failover. Use an ordinary table.")
 	errSetConfig = sqlerr.Unsupported("this change of a setting inside a query or function",
 		"Give the setting's name, and whether the change is local, as literals. Use RESET as a statement of its own.")
 	errSeed           = sqlerr.Unsupported("seeding random()", "Make repeatable random numbers in the application.")
 	errPrepare        = sqlerr.Unsupported("PREPARE, EXECUTE or DEALLOCATE inside a function", "Send it as a statement of its own.")
-	errTableFromQuery = sqlerr.Unsupported("creating a table or materialized view from a query",
-		"Use CREATE TABLE, then INSERT ... SELECT.")
+	errTableFromQuery = sqlerr.Unsupported("a materialized view, or making a table from a query inside another statement,",
+		"Send CREATE TABLE AS as a statement of its own.")
 	errNotify       = sqlerr.Unsupported("LISTEN or NOTIFY", "Poll a table, or read the change stream.")
 	errConcurrently = sqlerr.Unsupported("CONCURRENTLY in this statement", "Run the statement without it.")
 	errDatabase     = sqlerr.Unsupported("managing databases, tablespaces or the server",

@@ -104,6 +104,9 @@ type placement struct {
 	// rebuilds is for Rebuilds.
 	rebuilds string
 	reindex  *Reindex
+	// logged is for Logged, and fromQuery for FromQuery.
+	logged    string
+	fromQuery *FromQuery
 	// reindexes is for ReindexesConcurrently.
 	reindexes bool
 	// revives is for Revives, and needsIndex for BeyondFirstShard.

@@ -123,7 +123,8 @@ BEGIN
         PERFORM zoneproof.lock_holders_first();
     END IF;
     PERFORM zoneproof.lift_triggers(nullif(current_setting('zoneproof.altered', true), '')::jsonb) WHERE tg_tag = 'ALTER TABLE' AND callers = '';
-    IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') AND zoneproof.shard_count() > 1 THEN
+    IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') AND zoneproof.shard_count() > 1
+        AND NOT (tg_tag = 'CREATE TABLE AS' AND callers = '' AND zoneproof.own_current_query() LIKE '% WITH NO DATA') THEN -- as routers spell it
         PERFORM zoneproof.refuse(format('%s would run its query on each shard alone', tg_tag),
             'Use CREATE TABLE, then INSERT.');
     ELSIF tg_tag IN ('ALTER SEQUENCE', 'ALTER TABLE') AND zoneproof.this_shard() <> 0 THEN

@@ -28,6 +28,10 @@ func (s Runner) Run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 
 func (s Runner) run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	switch {
+	case p.Logged() != "":
+		return s.runLogged(p.Logged(), steps[0])
+	case p.FromQuery() != nil:
+		return s.createFromQuery(p.FromQuery(), steps[0])
 	case p.StartIndex != "":
 		return s.buildIndex(p, at, steps)
 	case p.Survey != "":

@@ -1,0 +1,117 @@
+package differential
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTablesFromQueries(t *testing.T) {
+	t.Parallel()
+	for _, shards := range []int{1, 3} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			t.Parallel()
+			startServers(t, shards).runEach(t, map[string]func(*testing.T, servers){
+				"rows": testRowsFromQueries, "names": testNamesInQueriesOfNewTables, "unlogged": testUnloggedIsLogged,
+			})
+		})
+	}
+}
+
+func testRowsFromQueries(t *testing.T, s servers) {
+	w := s.twins(t, "made")
+	w.create(`CREATE SCHEMA made; CREATE DOMAIN price AS numeric(6, 2) CHECK (VALUE > 0);
+		CREATE TABLE orders (k int, id int UNIQUE, total price, code char(3) COLLATE "C"); CREATE TABLE buyers (id int, name text)`, "orders")
+	w.must("INSERT INTO orders SELECT g / 3, g, g + 0.5, 'c' FROM generate_series(1, 60) g; INSERT INTO buyers VALUES (1, 'Ann'), (2, NULL)")
+	const columns = "SELECT attname, atttypid::regtype, atttypmod, attcollation::regcollation FROM pg_attribute WHERE attrelid = 'kept'::regclass AND attnum > 0"
+	for _, sql := range lines(`
+		CREATE TABLE kept AS TABLE orders
+		CREATE TABLE kept AS TABLE orders WITH DATA; -- all
+		create table kept as table orders with no data ; -- none
+		CREATE TABLE kept AS TABLE orders -- WITH NO DATA
+		CREATE TABLE kept (a, b) WITH (fillfactor = 50) AS SELECT id, total, code FROM orders WHERE k = 7
+		CREATE TABLE kept AS SELECT k % 3 AS part, sum(total), count(*) FROM orders GROUP BY 1
+		CREATE TABLE kept AS SELECT id FROM orders ORDER BY total DESC LIMIT 4
+		CREATE TABLE kept AS SELECT name, total FROM buyers JOIN orders USING (id)
+		CREATE TABLE kept AS SELECT 'a' AS word, NULL AS nothing, name FROM buyers
+		CREATE TABLE kept AS VALUES (1, 'a'), (2.5, NULL)
+		CREATE TABLE kept AS SELECT FROM buyers
+		CREATE TABLE kept AS WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 5) TABLE n
+		CREATE TABLE kept AS WITH gone AS (DELETE FROM buyers WHERE id = 2 RETURNING id) TABLE gone
+		CREATE TABLE IF NOT EXISTS kept AS TABLE buyers
+		CREATE UNLOGGED TABLE kept AS TABLE buyers
+		CREATE UNLOGGED TABLE kept AS TABLE buyers WITH NO DATA
+		SELECT id, total INTO kept FROM orders WHERE id > 50
+		SELECT id INTO UNLOGGED TABLE kept FROM buyers UNION SELECT 9
+		CREATE TABLE kept AS SELECT 1 / (id - 40) FROM orders
+		CREATE TABLE kept AS SELECT id, id FROM orders
+		CREATE TABLE kept AS TABLE missing
+		CREATE TABLE buyers AS TABLE orders
+		CREATE TABLE IF NOT EXISTS buyers AS SELECT 3, 'Bo'
+		CREATE TABLE nowhere.kept AS TABLE orders`) {
+		for _, r := range []request{{sql: sql}, {sql: sql, extended: true}, {sql: sql, inBlock: true}} {
+			assert.Contains(t, []string{"same", "invalid"}, w.compare(r, "kept", "buyers", "orders"), "%+v", r)
+			w.each(columns)
+			w.must("DROP TABLE IF EXISTS kept")
+		}
+	}
+	for _, binary := range []bool{false, true} {
+		r := request{sql: "CREATE TABLE kept AS SELECT id, $2 AS note FROM orders WHERE k = $1", params: []string{"7", "'late'"}, extended: true, binary: binary}
+		assert.Equal(t, "same", w.compare(r, "kept"))
+		w.must("DROP TABLE kept")
+	}
+	w.each(lines(`
+		BEGIN; CREATE TABLE kept AS TABLE orders; SELECT count(*) FROM kept; ROLLBACK
+		TABLE kept
+		BEGIN READ ONLY; CREATE TABLE kept AS TABLE orders
+		ROLLBACK
+		BEGIN; DELETE FROM orders WHERE id > 9; SAVEPOINT s; CREATE TABLE kept AS SELECT 1 / (id - 4) FROM orders
+		ROLLBACK TO s; CREATE TABLE kept AS TABLE orders; CREATE TABLE again AS SELECT count(*) FROM kept; COMMIT
+		TABLE again
+		CREATE SEQUENCE drawn; CREATE TABLE numbered AS SELECT nextval('drawn') FROM orders; SELECT nextval('drawn')
+		SET client_min_messages = error; CREATE TABLE IF NOT EXISTS again AS SELECT 1`)...)
+	w.cluster.must("SELECT zoneproof.shard_table('kept', 'k')")
+	w.same("SELECT * FROM kept ORDER BY id", "SELECT count(*) FROM kept WHERE k = 2")
+	w.cluster.refused("CREATE TEMP TABLE brief AS TABLE orders", "CREATE TABLE pg_temp.brief AS TABLE orders",
+		"DO 'BEGIN CREATE TABLE brief AS TABLE orders; END'", "DO 'BEGIN CREATE TABLE brief AS TABLE orders WITH NO DATA; END'",
+		"EXPLAIN ANALYZE CREATE TABLE brief AS TABLE orders", "CREATE TABLE brief AS SELECT pg_notify('a', 'b')::text")
+	w.each("TABLE brief")
+}
+
+// The query's names mean what they did before its table was made.
+func testNamesInQueriesOfNewTables(t *testing.T, s servers) {
+	w := s.twins(t, "near,far")
+	w.must(`CREATE SCHEMA near; CREATE SCHEMA far; CREATE SCHEMA aside; CREATE TABLE far.items (n int); INSERT INTO far.items VALUES (1);
+		CREATE TYPE far."Mo""od" AS ENUM ('calm'); CREATE SEQUENCE far.counter`)
+	w.cluster.refused("CREATE TABLE items AS TABLE items", "SELECT count(*) INTO near.items FROM ITEMS",
+		`CREATE TABLE "Mo""od" AS SELECT NULL::"Mo""od"::text`, "CREATE TABLE counter AS SELECT nextval('Counter')")
+	w.each(lines(`
+		CREATE TABLE aside.items AS TABLE items; TABLE aside.items
+		CREATE TABLE items AS SELECT n + 1 AS n FROM far.items; TABLE items
+		CREATE TABLE pg_am AS SELECT 1 AS n; TABLE near.pg_am
+		CREATE TABLE "it's" AS SELECT 'it''s' AS "it's"; TABLE "it's"
+		CREATE TABLE itself AS TABLE itself
+		SET search_path = ''; CREATE TABLE homeless AS SELECT 1`)...)
+}
+
+func testUnloggedIsLogged(t *testing.T, s servers) {
+	w := s.twins(t, "fast")
+	w.create("CREATE SCHEMA fast; CREATE UNLOGGED TABLE leader (k int, id serial, unlogged text); CREATE TABLE seats (k int, id int)", "leader", "seats")
+	w.each(lines(`
+		CREATE /* as fast as may be */ unlogged SEQUENCE turn
+		INSERT INTO leader SELECT g, g, 'me' FROM generate_series(1, 9) g
+		ALTER TABLE leader SET LOGGED
+		ALTER TABLE leader ALTER unlogged SET DEFAULT 'set unlogged', SET UNLOGGED
+		INSERT INTO leader VALUES (1, 0) RETURNING unlogged
+		ALTER SEQUENCE turn SET UNLOGGED
+		INSERT INTO seats SELECT g, g / 2 FROM generate_series(1, 9) g
+		ALTER TABLE seats SET UNLOGGED, ADD UNIQUE (id)
+		ALTER TABLE seats SET UNLOGGED, ADD UNIQUE (k, id)
+		BEGIN; CREATE UNLOGGED TABLE brief (n int); INSERT INTO brief VALUES (1); ROLLBACK
+		TABLE brief
+		SELECT * FROM leader ORDER BY id`)...)
+	assert.Equal(t, [][]string{{"p"}}, w.cluster.must("SELECT DISTINCT relpersistence FROM pg_class WHERE relnamespace = 'fast'::regnamespace"))
+	const wrong = "SELECT 1; CREATE UNLOGGED TABLE odd (n no_type)"
+	assert.Equal(t, w.stock.do(request{sql: wrong}).err.Position, w.cluster.do(request{sql: wrong}).err.Position)
+}
