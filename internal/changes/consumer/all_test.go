@@ -84,3 +84,22 @@ func TestAConsumerSavesNoPlaceInsideAStepThatHasExpired(t *testing.T) {
 		require.ErrorIs(t, err, errExpired, "run %d printed %s", run, &out)
 	}
 }
+
+func TestASnapshotIsInTheStateBeforeAnyLineIsAskedFor(t *testing.T) {
+	state := filepath.Join(t.TempDir(), "state")
+	ctx, cancel := context.WithCancel(t.Context())
+	first := make(chan string, 1)
+	url := scriptedRouter(t, func(params [][]byte) []string {
+		if len(params) == 0 {
+			return []string{`{"cluster":"c","shards":1}`}
+		}
+		saved, _ := os.ReadFile(state) // the test fails if there is none
+		if ctx.Err() == nil {
+			first <- string(saved)
+		}
+		cancel()
+		return []string{"snapshot", "", "0"}
+	})
+	require.NoError(t, Print(ctx, Config{URLs: []string{url}, After: "snapshot", StatePath: state, Log: slog.New(slog.DiscardHandler)}, new(bytes.Buffer)))
+	require.Contains(t, <-first, `"snapshot"`)
+}
