@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
-	"zoneproof/internal/terse"
 )
 
 // The copiers and a second run have sessions of their own.
@@ -96,16 +94,25 @@ func (s site) rowsThatDependOnOthers() {
 	}
 }
 
-// A second run must store later rows under the setting, or stop.
+// A second run would skip the INSERT, and store later rows without the setting.
 func (s site) triggersSetting() {
-	const script = `CREATE TABLE public.orders (k int, tenant text DEFAULT current_setting('app.tenant', true));
-CREATE TABLE public.tenants (k int);
-CREATE FUNCTION public.use() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.tenant', '1', false); RETURN NEW; END$$;
-CREATE TRIGGER use BEFORE INSERT ON public.tenants FOR EACH ROW EXECUTE FUNCTION public.use();
+	script := func(local, trigger string) string {
+		return `CREATE TABLE public.tenants (k int);
+INSERT INTO public.tenants VALUES (0);
+CREATE FUNCTION public.use() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.tenant', '1', ` + local + `); RETURN NEW; END$$;
+CREATE ` + trigger + ` FOR EACH ROW EXECUTE FUNCTION public.use();
 INSERT INTO public.tenants VALUES (1);
 `
-	require.ErrorContains(s, s.load(script+"SELECT 1 / 0;"+endOfDump), "division by zero")
-	require.NoError(s, s.load(script+"COPY public.orders (k) FROM stdin;\n1\n\\.\n"+endOfDump))
-	tenant := s.value("SELECT concat('(', tenant, ')') FROM orders")
-	knownbug.Expect(s, "load-mistakes-settings", terse.Choose(tenant == "(1)", nil, fmt.Errorf("the row's tenant is %s", tenant)), "is ()")
+	}
+	const plain, deferred = "TRIGGER use BEFORE INSERT ON public.tenants", "CONSTRAINT TRIGGER use AFTER INSERT ON public.tenants INITIALLY DEFERRED"
+	for _, trigger := range []string{plain, deferred} {
+		require.ErrorContains(s, s.load(script("false", trigger)+endOfDump), "this has changed app.tenant")
+		require.ErrorContains(s, s.load(script("false", trigger)+endOfDump), "this may have changed a setting")
+		assert.Equal(s, "true", s.value(`SELECT (s.xmin = t.xmin)::text FROM zoneproof_load.steps s, tenants t WHERE checksum = -2 AND k = 1`),
+			"the step was spoiled by its own commit, so no lost session could have hidden the setting")
+		s.empty()
+	}
+	require.ErrorContains(s, s.load(script("true", plain)+"SELECT 1 / 0;"+endOfDump), "division by zero")
+	require.NoError(s, s.load(script("true", plain)+endOfDump))
+	assert.Equal(s, "0 1", s.value("SELECT k::text FROM tenants ORDER BY 1"))
 }

@@ -76,6 +76,8 @@ type statement struct {
 	loader string
 	// entered says that its rows go through the root of the table that it names.
 	entered bool
+	// watched says that its step must leave the session's settings as they were.
+	watched bool
 }
 
 // script reads the plain format of pg_dump.

@@ -22,8 +22,10 @@ const settingsSQL = `SELECT name, CASE source WHEN 'session' THEN '=' || setting
 		pg_catalog.regexp_matches(body, '\w+(?:\.\w+)+', 'g') AS name
 	WHERE name[1] !~* '^zoneproof\.' AND pg_catalog.lower(name[1]) NOT IN (SELECT pg_catalog.lower(listed.name) FROM pg_catalog.pg_settings AS listed)`
 
-// spoilSQL makes a step no dump's, so that a second run can't skip it and go on without its setting.
-const spoilSQL = "UPDATE zoneproof_load.steps SET checksum = -2 WHERE number = %d"
+// spoiled stands in the ledger for the checksum of a step that may have changed a setting, so that a second run can't skip it and go on without that.
+const spoiled = "-2"
+
+const functionsSQL = "SELECT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::pg_catalog.regnamespace)"
 
 var errPassingSetting = errors.New("a load can't carry such a setting on to later statements: use a plain SET")
 
@@ -53,33 +55,76 @@ func (st *statement) setsOtherwise() bool {
 	})
 }
 
-// keepingSettings runs a step, and fails if that has changed one.
-func (c *client) keepingSettings(ctx context.Context, st *statement, number int, step func() error) error {
-	var before, after [][]string
-	read := func(into *[][]string) error {
-		return explain(st, c.insist(ctx, func() (err error) {
-			*into, err = c.rows(ctx, fmt.Sprintf(settingsSQL, pgsql.Literal(st.sql)))
-			return err
-		}))
+// mayChangeSettings is asked of each step that runs alone. A router refuses a setting by the trigger of a COPY.
+func (s *steps) mayChangeSettings(ctx context.Context, st *statement) (bool, error) {
+	if !st.isData() || len(st.others) > 0 {
+		s.hasFunctions = ""
+		return st.runsCode() && st.rows == nil, nil
 	}
-	if err := read(&before); err != nil {
+	if st.tree.GetInsertStmt() == nil {
+		return false, nil
+	}
+	if s.hasFunctions != "" {
+		return s.hasFunctions == "t", nil
+	}
+	err := s.insist(ctx, func() error {
+		rows, err := s.rows(ctx, functionsSQL)
+		if err == nil {
+			s.hasFunctions = rows[0][0]
+		}
 		return err
+	})
+	return s.hasFunctions == "t", err
+}
+
+// readSettings gives none for a statement that is not watched.
+func (c *client) readSettings(ctx context.Context, st *statement) (map[string]string, error) {
+	if !st.watched {
+		return nil, nil
 	}
-	if err := step(); err != nil {
-		return err
+	rows, err := c.rows(ctx, fmt.Sprintf(settingsSQL, pgsql.Literal(st.sql)))
+	settings := map[string]string{}
+	for _, row := range rows {
+		settings[row[0]] = row[1]
 	}
-	if err := read(&after); err != nil {
-		return err
-	}
-	earlier := map[string]string{}
-	for _, row := range before {
-		earlier[row[0]] = row[1]
-	}
-	for _, row := range after {
-		if value, known := earlier[row[0]]; known && value != row[1] {
-			err := c.insist(ctx, func() error { return c.exec(ctx, fmt.Sprintf(spoilSQL, number)) })
-			return errors.Join(fmt.Errorf("line %d: %s\n  this has changed %s, %w", st.line, st.title(), row[0], errUncarried), err)
+	return settings, err
+}
+
+// changedSetting names one that is not as before, if there is one.
+func (c *client) changedSetting(ctx context.Context, st *statement, before map[string]string) (string, error) {
+	now, err := c.readSettings(ctx, st)
+	for name, value := range now {
+		if earlier, known := before[name]; known && earlier != value {
+			return name, err
 		}
 	}
-	return nil
+	return "", err
+}
+
+// commitKeepingSettings ends a step, and fails if that has changed one. Only after the commit can a session tell
+// a local setting from a lasting one, and it may be lost by then. So until it has, the ledger has the step as spoiled.
+func (c *client) commitKeepingSettings(ctx context.Context, st *statement, number int, checksum string, before map[string]string) error {
+	record := func(checksum string) string {
+		return fmt.Sprintf("UPDATE zoneproof_load.steps SET checksum = %s WHERE number = %d", checksum, number)
+	}
+	if err := c.exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE"); err != nil { // deferred triggers run now
+		return err
+	}
+	name, err := c.changedSetting(ctx, st, before)
+	switch {
+	case err != nil:
+		return err
+	case name == "":
+		return c.exec(ctx, "COMMIT")
+	}
+	if err := c.exec(ctx, record(spoiled)+"; COMMIT"); err != nil {
+		return err
+	}
+	switch name, err = c.changedSetting(ctx, st, before); {
+	case err != nil:
+		return err
+	case name != "":
+		return fmt.Errorf("this has changed %s, %w", name, errUncarried)
+	}
+	return c.insist(ctx, func() error { return c.exec(ctx, record(checksum)) })
 }

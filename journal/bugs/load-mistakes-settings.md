@@ -16,8 +16,12 @@ And PostgreSQL lists no custom setting, so the load now asks for each dotted nam
 
 Another such tester found two needless errors: a table called `set_config` passed for a call, and a name whose function was dropped for a change.
 
-**Limits.** It misses a setting that the trigger of an `INSERT` makes, which a second run then lacks, and one whose session is lost between the commit and the comparison.
+**Two more holes.** It missed a setting that the trigger of an `INSERT` makes, and one whose session was lost between the commit and the comparison.
+An `INSERT` is now compared too, unless the database has no user's function. In a prototype, that made 600 single `INSERT`s take 13.7 s, against 5.6.
+And the comparison comes before the commit, once deferred triggers have run. If it finds a change, the step commits as spoiled, and only the same session clears that, on finding that the setting was local.
+So a session that is lost just then stops the load, even for a local setting.
+
 This entry also listed a name that code builds from pieces, and a `COPY`'s trigger. A router refuses both with 0A000: the name was tried in `set_config` and in `EXECUTE`.
 
 **Test.** `TestScriptsKeepTheData/a_script_with_settings_of_its_own`. One line of `/code_in_a_check` began with `SET`, and now begins with `GRANT`, so that its `INSERT` still shares a text.
-`/a_setting_that_a_trigger_makes` is expected to fail. The lost session has no test.
+`/a_setting_that_a_trigger_makes` also requires that the step's own transaction has spoiled it.
