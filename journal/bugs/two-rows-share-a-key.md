@@ -9,7 +9,11 @@ So did a null of SQL's and one of `jsonb`'s inside a key.
 
 **Fix.** A key counts once its index is valid.
 
-**Still open.** Keys that differ only in an array's bounds, or in the kind of a nested null, read the same.
+If a primary key has an array or a row, the trigger that bounds a row's size also requires that the key comes back from its JSON as it was. Otherwise the write gets 0A000.
+That refuses bounds other than 1, a JSON null as an element or a field, and a JSON array as an element. Only rows whose text shows bounds, and keys that hold `jsonb`, make the round trip, so a user's cast to `json` seldom matters.
+
+**Still open.** A row that was stored before its table had the key, or before the upgrade, is not checked, and may read as another. It can be deleted or given a plain key, but not otherwise updated.
+To refuse the key instead would stop the load of a dump that has such a row.
 
 **Failed attempt.** Such values came as PostgreSQL's text, in `key` and in `after`. An independent tester of the fixes showed that a row which was inserted before the upgrade was then deleted under another key,
 so a copy kept it for good. That hit every such row, where the bug needs two that differ in nothing else. And `after` was no longer what `to_jsonb` gives, as clients are promised. It was undone.
@@ -17,7 +21,7 @@ so a copy kept it for good. That hit every such row, where the bug needs two tha
 **Second failed attempt.** Only keys that were made after the upgrade were spelled so. Another tester showed that an added shard makes every key anew, and so spelled an old table's otherwise than the other shards.
 A copy kept 13 of 40 deleted rows. A rollback changed the spelling too, with no line that said so, and `after` again broke the promise. It was undone.
 
-**Not chosen.** A copy files a row under the key in `after`, so to change `key` alone would leave rows that no delete finds. To refuse such values would stop ordinary inserts.
-A cure needs a further field in the lines, which consumers would have to adopt.
+**Not chosen.** A copy files a row under the key in `after`, so to change `key` alone would leave rows that no delete finds. A further field in the lines would have to be adopted by every consumer.
 
-**Tests.** `TestAKeyCountsOnlyOnceItBindsEveryPartition` and `TestAKeyIsSpelledAsToJSONBGivesIt`. `TestNoTwoKeysReadTheSame` is expected to fail.
+**Tests.** `TestAKeyCountsOnlyOnceItBindsEveryPartition`, `TestAKeyIsSpelledAsToJSONBGivesIt`, `TestNoTwoKeysReadTheSame` and `TestAMigratedTableRefusesAKeyThatWouldReadAsAnother`.
+`TestRowsFromBeforeTheirKeyReadApart` is expected to fail.
