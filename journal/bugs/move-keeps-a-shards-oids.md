@@ -10,7 +10,9 @@
 A number that names nothing stays as it is. If it would name a relation on the target, its top bit is set, so that it still names none.
 The first version stopped the move instead. A tester showed that any audit of dropped partitions would meet that.
 
-**Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number. An `oid` in a composite type or a range, which they do show, keeps its number.
+An `oid` in a composite type or a range kept its number. Such a column is now an obstacle to every move, and to `shard_table` of a table that has rows.
+
+**Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number.
 A number that names nothing may come to name an object that its new shard makes later.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` shows a plain number, a composite type and a range, as expected failures. Nothing tests a number that names an object only later.
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` requires those refusals, and shows a plain number as an expected failure. Nothing tests a number that names an object only later.

@@ -37,30 +37,35 @@ func TestRowsThatAMoveChangesOrStopsAt(t *testing.T) {
 		}
 	}
 
-	for name, gap := range devtest.InOrder(map[string]struct{ script, holds string }{
-		"a plain number in an oid column": {
-			"CREATE TABLE odd (k int, n oid, twin bigint);\nINSERT INTO odd SELECT KEY, n, n FROM generate_series(16384, 30000) AS n WHERE n::regclass::text = 'odd'",
-			"n::bigint = twin",
-		},
-		"an oid in a row": {
-			"CREATE TYPE entry AS (about oid);\nCREATE TABLE odd (k int, entry entry);\nINSERT INTO odd VALUES (KEY, ROW('odd'::regclass))",
-			"(entry).about = tableoid",
-		},
-		"an oid in a range": {
-			"CREATE TYPE span AS RANGE (subtype = oid);\nCREATE TABLE odd (k int, span span);\nINSERT INTO odd VALUES (KEY, span('odd'::regclass, NULL))",
-			"lower(span) = tableoid",
-		},
+	t.Run("a plain number in an oid column", func(t *testing.T) {
+		s, move := fill(t, "CREATE TABLE odd (k int, n oid, twin bigint);\nINSERT INTO odd SELECT KEY, n, n FROM generate_series(16384, 30000) AS n WHERE n::regclass::text = 'odd'")
+		const query = "SELECT n::bigint = twin FROM public.odd"
+		require.Equal(t, []string{"t"}, s.beneath(query))
+		require.NoError(t, move())
+		var err error
+		if after := s.beneath(query); len(after) != 1 || after[0] != "t" {
+			err = fmt.Errorf("%s gives %s", query, after)
+		}
+		knownbug.Expect(t, "move-keeps-a-shards-oids", err, "gives [f]")
+	})
+
+	for name, nested := range devtest.InOrder(map[string]struct{ create, value string }{
+		"an oid in a row":   {"CREATE TYPE held AS (about oid)", "ROW('odd'::regclass)"},
+		"an oid in a range": {"CREATE TYPE held AS RANGE (subtype = oid)", "held('odd'::regclass, NULL)"},
 	}) {
 		t.Run(name, func(t *testing.T) {
-			s, move := fill(t, gap.script)
-			query := "SELECT " + gap.holds + " FROM public.odd"
-			require.Equal(t, []string{"t"}, s.beneath(query))
-			require.NoError(t, move())
-			var err error
-			if after := s.beneath(query); len(after) != 1 || after[0] != "t" {
-				err = fmt.Errorf("%s gives %s", gap.holds, after)
+			const why, shard = "column held of public.odd has an oid inside a row or a range", "SELECT zoneproof.shard_table('odd', 'k')"
+			s := stageOn(t, c, 0)
+			insert := fmt.Sprintf("INSERT INTO odd VALUES (%s, %s)", keys[0], nested.value)
+			s.exec("DROP TABLE IF EXISTS odd;\n%s;\nCREATE TABLE odd (k int, held held);\n%s", nested.create, insert)
+			refused := func(sql string) {
+				_, err := s.conn.Exec(t.Context(), sql)
+				require.ErrorContains(t, err, why)
 			}
-			knownbug.Expect(t, "move-keeps-a-shards-oids", err, "gives [f]")
+			refused(shard)
+			s.exec("DELETE FROM odd;\n%s;\n%s", shard, insert)
+			refused(fmt.Sprintf("SELECT zoneproof.isolate('odd', %s, 1, %s)", keys[0], patient))
+			s.exec("DROP TABLE odd;\nDROP TYPE held")
 		})
 	}
 

@@ -44,3 +44,12 @@ BEGIN
         FROM zoneproof.members_of(type) WHERE NOT ranged AND (member = 'oid'::regtype AND row_name IS NULL OR member = ANY (
             '{regclass,regcollation,regconfig,regdictionary,regnamespace,regoper,regoperator,regproc,regprocedure,regrole,regtype}'::regtype[])));
 END $$;
+
+-- A move translates no OID that is a number inside a row or a range.
+CREATE OR REPLACE FUNCTION zoneproof.nested_oid_obstacles(relation oid) RETURNS SETOF text
+LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT format('column %I of %s has an oid inside a row or a range, which cannot move to another shard: use regclass or bigint', attname, relation::regclass)
+    FROM pg_attribute WHERE attrelid = relation AND CASE WHEN attnum > 0 AND NOT zoneproof.is_plain(atttypid) THEN
+        EXISTS (SELECT FROM zoneproof.members_of(atttypid) WHERE member = 'oid'::regtype AND (ranged OR row_name IS NOT NULL)) END;
+END $$;

@@ -98,6 +98,8 @@ BEGIN
     keys := zoneproof.keys_alike("table", "column");
     FOR t IN SELECT key::regclass AS relation, value AS key_column FROM jsonb_each_text(keys) LOOP
         EXECUTE format('LOCK %s', t.relation);
+        PERFORM zoneproof.refuse(message, 'Or shard the table while it is empty.') FROM zoneproof.nested_oid_obstacles(t.relation) AS message
+        WHERE zoneproof.shard_count() > 1 AND zoneproof.has_rows(t.relation);
         bytes := bytes + zoneproof.stored_bytes(t.relation, t.key_column);
         PERFORM zoneproof.mute_table(t.relation);
         IF t.relation <> "table" THEN
