@@ -35,8 +35,9 @@ But the reset that follows a failure runs the same check, and the node closes a 
 **A lost cascade.** The operator mends a copy with no foreign key acting, so rows went on referring to one that was gone, as the manual warned. Before a shard ends the doubt, PostgreSQL now validates each key that refers to the copy.
 It does so as the child's owner, in a block that is rolled back. A first version missed rows under `FORCE ROW LEVEL SECURITY`.
 
-**Limits.** A key is passed over if that would run another owner's code in the reference table, or if the child's owner can't use its schema.
-An independent tester of the fix showed that a `NOT VALID` key is too. Its lost cascade can't be told from the orphans that it allows.
+**Keys that were passed over.** An independent tester of the fix showed that a lost cascade under a `NOT VALID` key was served. Such a key is now validated like any other.
+A key that can't be checked is refused: one that would run another owner's code in the reference table, or whose child's owner can't use its schema.
+A lost cascade can't be told from the older orphans that `NOT VALID` allows, so `zoneproof.use_unchecked` waives both kinds, and no other.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already, and on that shard all that refer to it.
 Until then, a failed read of a doubted copy costs a backend, and a statement whose tables the router doesn't list gets 0A000 in the place of an error of its rows or its code.
@@ -45,4 +46,4 @@ So can a `ROLLBACK TO` that follows a refused read, and DDL that scans a doubted
 After a rollback to an earlier release, only the superuser can end the doubt.
 
 **Tests.** `TestAShardServesNoCopyThatAVouchLeftBehind` and `TestALostCascadeIsFoundBeforeTheCopyIsServed`.
-The latter's subtest `under_a_key_that_is_NOT_VALID` is expected to fail. The keys of other owners that are passed over have no test.
+The refusal of a key that can't be checked has no test.

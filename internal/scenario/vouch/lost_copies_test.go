@@ -1,7 +1,6 @@
 package vouch
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
-	"zoneproof/internal/terse"
 )
 
 // Shard 1 loses a write to one reference table, the making of another, and the build of a global index.
@@ -173,22 +170,14 @@ func TestALostCascadeIsFoundBeforeTheCopyIsServed(t *testing.T) {
 	}
 	refused(compare, "shard 1 has rows of public.")
 	c.await("SET zoneproof.use_unchecked = on; DELETE FROM seats WHERE hall = 1")
-	refused(compare, "shard 1 has rows of public.all_shows")
+	refused("SET zoneproof.use_unchecked = on; "+compare, "shard 1 has rows of public.all_shows")
 	refused("SELECT FROM t, halls", "a vouch may have lost writes")
 	c.await("UPDATE shows SET hall = NULL WHERE hall = 1")
-	c.await(compare)
+	refused(compare, "shard 1 has rows of public.doors")
+	c.await("SET zoneproof.use_unchecked = on; " + compare)
 	c.await("SELECT FROM t, halls")
 	c.await("SELECT 1 / (count(*) = 0)::int FROM all_shows") // its row security still holds
 	refused("TABLE seats", "broken a constraint of public.seats")
 	c.await("ALTER TABLE t ADD IF NOT EXISTS note text")
 	require.NoError(t, c.beneath(c.Primary(1), "SELECT 1 / bool_and(convalidated)::int FROM pg_constraint WHERE contype = 'f' AND conname <> 'unvalidated'"))
-
-	t.Run("under a key that is NOT VALID", func(t *testing.T) {
-		var err error
-		require.Eventually(t, func() bool {
-			err = c.ask("SELECT 1 / (count(*) = 0)::int FROM doors")
-			return err == nil || pgsql.State(err) == "22012"
-		}, patience, tick)
-		knownbug.Expect(t, "vouch-splits-reference-table", terse.Choose(err == nil, nil, errors.New("it serves the doors of a deleted hall")), "deleted hall")
-	})
 }
