@@ -1,8 +1,9 @@
 package backup_test
 
 import (
-	"errors"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,9 +14,7 @@ import (
 	"zoneproof/internal/backup/restore"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
-	"zoneproof/internal/terse"
 )
 
 // A code passes from shard 1 to shard 0. With a clock that is ahead, shard 1 is cut before it gave that up.
@@ -37,8 +36,20 @@ func TestARestoreServesNoDuplicateThatClocksHaveLeft(t *testing.T) {
 		return devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Restore: plan}).Steady().Connect(0)
 	}
 	before, at := pass(1, 0)
-	t.Run("with true clocks", func(t *testing.T) {
-		require.Equal(t, ids[0], readNumbers(t, restored(t, at), "SELECT id FROM codes"))
+	t.Run("dev up runs the checks", func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "restored")
+		t.Cleanup(func() { _ = exec.Command(devtest.Binary(t), "dev", "down", "--dir", dir).Run() })
+		o.zoneproof("dev", "up", "--dir", dir, "--restore", o.to.Place, "--at", o.kept(at).Format(time.RFC3339Nano), "--services=false", "--detach")
+		c, err := dev.Open(dir)
+		require.NoError(t, err)
+		conn, err := pgx.Connect(t.Context(), c.URLs()[0])
+		require.NoError(t, err)
+		require.Equal(t, ids[0], readNumbers(t, conn, "SELECT id FROM codes"))
+		require.Empty(t, readNumbers(t, conn, "SELECT id FROM uses"))
+	})
+	t.Run("init prints them", func(t *testing.T) {
+		require.Contains(t, o.zoneproof("init", "--dir", filepath.Join(t.TempDir(), "machines"), "--restore", o.to.Place,
+			"--nodes", "a=127.0.0.1", "--nodes", "b=127.0.0.2", "--nodes", "c=127.0.0.3", "--routers", "a=127.0.0.1"), restore.ChecksSQL+` \gexec`)
 	})
 	t.Run("where the WAL shows that they differed", func(t *testing.T) {
 		conn := restored(t, at, 0, at.Sub(before))
@@ -59,11 +70,7 @@ func TestARestoreServesNoDuplicateThatClocksHaveLeft(t *testing.T) {
 		quiet := o.write(int(ids[1][0]))
 		time.Sleep(time.Until(quiet.Add(31 * time.Second))) // a plan reads back for 30 s, and to the chunk before that
 		before, at := pass(0, 1)
-		rows, _ := restored(t, at, at.Sub(before), 0).Query(t.Context(), "SELECT id FROM codes")
-		served, err := pgx.CollectRows(rows, pgx.RowTo[int64])
-		if pgsql.State(err) != "0A000" {
-			require.NoError(t, err)
-		}
-		knownbug.Expect(t, "lost-writes-break-a-constraint", terse.Choose(len(served) > 1, errors.New("two rows have one code"), nil), "two rows")
+		_, err := restored(t, at, at.Sub(before), 0).Exec(t.Context(), "SELECT id FROM codes")
+		require.ErrorContains(t, err, "broken a constraint of public.codes")
 	})
 }

@@ -1,16 +1,13 @@
 package release
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
-	"zoneproof/internal/terse"
 )
 
 // A shard goes back to data from before its upgrade, records the loss, and is migrated again.
@@ -22,21 +19,11 @@ func TestALossBeforeTheMigrationWithholdsUncheckedTables(t *testing.T) {
 			INSERT INTO zoneproof.placements (relid) VALUES ('public.codes'::regclass);
 			INSERT INTO zoneproof.uniques (id, relid, columns, predicate, anchor) VALUES (1, 'public.codes'::regclass, '{1}', '', 1);
 			SELECT zoneproof.define_constant('shard_count', 2); COMMIT`)
-		withholds := func() bool {
-			doubts, err := schema.DoubtsTables(t.Context(), conn)
-			require.NoError(t, err)
-			return doubts
-		}
 		require.NoError(t, schema.MarkEntriesLost(t.Context(), conn))
 		require.NoError(t, schema.DoubtMarkedTables(t.Context(), conn))
 		require.NoError(t, schema.Migrate(t.Context(), conn))
-		served := terse.Choose(withholds(), nil, errors.New("the table is served"))
-		require.NoError(t, schema.DoubtMarkedTables(t.Context(), conn))
-		require.True(t, withholds(), "a loss after the migration does")
-		if r.revision == 4 {
-			knownbug.Expect(t, "lost-writes-break-a-constraint", served, "is served")
-		} else {
-			require.NoError(t, served)
-		}
+		withholds, err := schema.DoubtsTables(t.Context(), conn)
+		require.NoError(t, err)
+		require.True(t, withholds)
 	})
 }

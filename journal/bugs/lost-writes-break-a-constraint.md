@@ -16,13 +16,13 @@ A tester of the fix found that any table's check let the rest of its transaction
 **Not taken.** To run the check at once, since it locks the table on the sound shards too.
 
 **A restore of the cluster** breaks none if the clocks are true: a transaction is dated after all that it has seen. If they [differ](restore-depends-on-clocks.md), it can have the insert without the delete.
-A commit that is dated before another shard's prepare of it proves that they did. If the plan reads such a pair, every restored shard refuses those tables until they are checked.
+Only the rows can tell, and no process of a restore has all shards' rows. So every restored shard refuses those tables until they are checked.
+`dev up --restore` runs the checks, and `init --restore` prints a query that does. A shard that records a loss before its upgrade from 0.3.0 refuses them too, and the migration lets a check end that.
 
-**Still open.** With no such pair near the moment, as when no commit spans the two shards, the WAL is that of true clocks and another order. Only the rows can tell, and no process of a restore has all shards' rows.
-To refuse after every restore would stop sound ones that serve today. Routers could run the check unasked, but the first clients would wait for a scan of each table. That was not built.
-Nor is anything refused after a vouch for a disk that was said to be current, or in data from before a shard's upgrade. `status` names the tables in all three cases.
-The earlier SQL could never end the refusal, and a serving primary may already have found that it doubts no table. To begin it in the migration was not tried.
+**A wrong first version** refused them only if the plan met a commit that was dated before another shard's prepare of it. With no commit across shards near the moment, the WAL is that of true clocks and another order, and a duplicate was served.
 
-**Cost.** After such a loss, or a restore that shows a skew of even milliseconds, each of those tables needs one statement before that shard serves it, even if nothing of it was lost. Until then, a search for rivals there, or a write that is let through, can cost a backend.
+**Limit.** Nothing is refused after a vouch for a disk that was said to be current, which is the operator's word. `status` names the tables.
 
-**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch`, `TestARestoredShardAgreesWithTheOthers/constraints` and `TestARestoreServesNoDuplicateThatClocksHaveLeft`, whose last part is expected to fail, as is `TestALossBeforeTheMigrationWithholdsUncheckedTables`.
+**Cost.** After such a loss, or any restore, each of those tables needs one statement before that shard serves it, even if nothing of it was lost. Until then, a search for rivals there, or a write that is let through, can cost a backend.
+
+**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch`, `TestARestoredShardAgreesWithTheOthers/constraints` and `TestARestoreServesNoDuplicateThatClocksHaveLeft` and `TestALossBeforeTheMigrationWithholdsUncheckedTables`.

@@ -28,6 +28,7 @@ func supervisorLog(dir string) string { return filepath.Join(dir, "supervisor.lo
 // Up is the whole life of a supervisor's process: it runs the cluster in dir until
 // ctx ends or "dev down" is given. It calls started once the cluster is ready, or
 // with ErrNotReady: a cluster that is only waiting is left running, to be looked into.
+// So is a restored one whose constraints fail their check.
 func Up(ctx context.Context, dir string, options Options, log *slog.Logger, started func(*Cluster, error)) error {
 	binary, err := os.Executable()
 	if err != nil {
@@ -47,6 +48,9 @@ func Up(ctx context.Context, dir string, options Options, log *slog.Logger, star
 	}
 	if err = s.Boot(ctx); err != nil && !errors.Is(err, ErrNotReady) {
 		return errors.Join(err, s.Close(), undo())
+	}
+	if err == nil && options.Restore != nil {
+		err = s.checkConstraints(ctx)
 	}
 	started(s.Cluster, err)
 	select {

@@ -4,6 +4,10 @@
 CREATE OR REPLACE VIEW zoneproof.constraint_marks (index, relid) AS
 SELECT -2 * anchor, relid FROM zoneproof.uniques UNION SELECT 1 - 2 * id, conrelid FROM zoneproof.spanning_constraints;
 
+-- For users: the tables that check_constraints takes.
+CREATE OR REPLACE VIEW zoneproof.constrained_tables AS SELECT DISTINCT relid::regclass AS "table" FROM zoneproof.constraint_marks;
+GRANT SELECT ON zoneproof.constrained_tables TO PUBLIC;
+
 -- The tables whose rows on this shard may break a constraint with such a mark.
 CREATE OR REPLACE VIEW zoneproof.marked_tables AS
 SELECT relid FROM (
