@@ -105,13 +105,13 @@ INSERT INTO public.tenants VALUES (1);
 `
 	}
 	const plain, deferred = "TRIGGER use BEFORE INSERT ON public.tenants", "CONSTRAINT TRIGGER use AFTER INSERT ON public.tenants INITIALLY DEFERRED"
-	for _, trigger := range []string{plain, deferred} {
-		require.ErrorContains(s, s.load(script("false", trigger)+endOfDump), "this has changed app.tenant")
-		require.ErrorContains(s, s.load(script("false", trigger)+endOfDump), "this may have changed a setting")
-		assert.Equal(s, "true", s.value(`SELECT (s.xmin = t.xmin)::text FROM zoneproof_load.steps s, tenants t WHERE checksum = -2 AND k = 1`),
-			"the step was spoiled by its own commit, so no lost session could have hidden the setting")
-		s.empty()
-	}
+	require.ErrorContains(s, s.load(script("false", deferred)+endOfDump), "SET in a deferrable trigger is not supported")
+	s.empty()
+	require.ErrorContains(s, s.load(script("false", plain)+endOfDump), "this has changed app.tenant")
+	require.ErrorContains(s, s.load(script("false", plain)+endOfDump), "this may have changed a setting")
+	assert.Equal(s, "true", s.value(`SELECT (s.xmin = t.xmin)::text FROM zoneproof_load.steps s, tenants t WHERE checksum = -2 AND k = 1`),
+		"the step was spoiled by its own commit, so no lost session could have hidden the setting")
+	s.empty()
 	require.ErrorContains(s, s.load(script("true", plain)+"SELECT 1 / 0;"+endOfDump), "division by zero")
 	require.NoError(s, s.load(script("true", plain)+endOfDump))
 	assert.Equal(s, "0 1", s.value("SELECT k::text FROM tenants ORDER BY 1"))

@@ -103,12 +103,10 @@ func (c *client) changedSetting(ctx context.Context, st *statement, before map[s
 
 // commitKeepingSettings ends a step, and fails if that has changed one. Only after the commit can a session tell
 // a local setting from a lasting one, and it may be lost by then. So until it has, the ledger has the step as spoiled.
+// The commit itself changes none, since a shard refuses that in a deferrable trigger.
 func (c *client) commitKeepingSettings(ctx context.Context, st *statement, number int, checksum string, before map[string]string) error {
 	record := func(checksum string) string {
 		return fmt.Sprintf("UPDATE zoneproof_load.steps SET checksum = %s WHERE number = %d", checksum, number)
-	}
-	if err := c.exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE"); err != nil { // deferred triggers run now
-		return err
 	}
 	name, err := c.changedSetting(ctx, st, before)
 	switch {

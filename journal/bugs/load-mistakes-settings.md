@@ -18,7 +18,7 @@ Another such tester found two needless errors: a table called `set_config` passe
 
 **Two more holes.** It missed a setting that the trigger of an `INSERT` makes, and one whose session was lost between the commit and the comparison.
 An `INSERT` is now compared too, unless the database has no user's function. In a prototype, that made 600 single `INSERT`s take 13.7 s, against 5.6.
-And the comparison comes before the commit, once deferred triggers have run. If it finds a change, the step commits as spoiled, and only the same session clears that, on finding that the setting was local.
+And the comparison comes before the commit. If it finds a change, the step commits as spoiled, and only the same session clears that, on finding that the setting was local.
 So a session that is lost just then stops the load, even for a local setting.
 
 This entry also listed a name that code builds from pieces, and a `COPY`'s trigger. A router refuses both with 0A000: the name was tried in `set_config` and in `EXECUTE`.
