@@ -47,13 +47,8 @@ func NeedsOf(names ...string) (needs Needs) {
 // GivesTransactionID is true of pg_current_xact_id and its like.
 func GivesTransactionID(name string) bool { return slices.Contains(transactionIDs, name) }
 
-// Contexts that come with no client's statement.
-const (
-	// ForRouter lets a router's own query read a shard's counters and snapshot, and the ages of its rows.
-	ForRouter = `{"own":["counters","rest"]}`
-	// Unwrapped gives every built-in the shard's own value, as routers of release 0.2.0 expect.
-	Unwrapped = `{"unwrapped":true}`
-)
+// ForRouter is the context of a router's own query. It may read a shard's counters and snapshot, and the ages of its rows.
+const ForRouter = `{"own":["counters","rest"]}`
 
 // Connection has the two ends of a client's.
 type Connection struct{ Client, Server netip.AddrPort }

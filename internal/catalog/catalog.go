@@ -10,7 +10,7 @@ type Catalog struct {
 	// Statement counts those of a transaction's own DDL that it has beyond that version.
 	Statement int `json:"-"`
 	// Revision is that of the shard's own SQL. A later one may say more of the same
-	// Version. It is at least LeastRevision on any shard that serves.
+	// Version.
 	Revision int `json:"revision,omitempty"`
 	// Shards counts those that have joined, once any has been added (rule 36).
 	Shards int `json:"shards,omitempty"`
@@ -278,7 +278,7 @@ type Param struct {
 // for its form, as do its arrays. A polymorphic type has "any".
 const PlainTime = "time"
 
-// LeastRevision is that of the previous release's SQL. This one runs beside no older release.
+// LeastRevision is that of the oldest catalog on disk that a router can use.
 const LeastRevision = 3
 
 // OIDForm says how a type holds OIDs. It is empty if it holds none, and "row" for one with such a field.

@@ -24,7 +24,7 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 	switch {
 	case err != nil:
 		return nil, err
-	case job != "" || l.fleet.Mixed():
+	case job != "":
 		return nil, errors.New("a shard can be added only once every process runs this release: finish the upgrade")
 	}
 	if t := l.fleet.Topology(); t.Added > 0 && request.Shard == len(t.Shards)-1 {

@@ -77,6 +77,9 @@ func (e *Endpoint) Dial(ctx context.Context, address, name string, purpose Purpo
 	config.ServerName, config.NextProtos = creds.ServerName(name), purpose.versions()
 	conn := abrupt{tls.Client(&socket.Bundler{Conn: socket.WrapLink(raw)}, config)}
 	if err := conn.handshake(ctx); err != nil {
+		if purpose == Queries && isUnspoken(err) {
+			err = ErrTooOld
+		}
 		return nil, fmt.Errorf("connect to %s: %w", name, err)
 	}
 	return conn, nil

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"crypto/tls"
+	"errors"
 	"math"
 	"net"
 	"path"
@@ -10,9 +12,19 @@ import (
 // Version is the number that ends a Purpose.
 type Version int
 
-// previous has what earlier releases call a purpose. An upgrade
+// previous has what the previous release calls a purpose, if that differs. An upgrade
 // runs two releases side by side, so an endpoint speaks those versions too.
-var previous = map[Purpose][]string{Queries: {"zoneproof-queries/4", "zoneproof-queries/3"}, Heartbeats: {"zoneproof-heartbeats/1"}}
+var previous = map[Purpose][]string{}
+
+// ErrTooOld says that a node knows none of this release's versions of Queries.
+var ErrTooOld = errors.New("it runs a release before 0.3.1: upgrade the cluster to 0.3.1 first, or stop all of it and then start this release")
+
+// isUnspoken reports whether a handshake failed for want of a common version. Package tls doesn't export a peer's alert.
+func isUnspoken(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == noApplicationProtocol.Error()
+}
 
 // Version returns the number that ends p.
 func (p Purpose) Version() Version {

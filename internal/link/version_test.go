@@ -26,13 +26,15 @@ func (s *stamp) Decode(data []byte, version link.Version) error {
 func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 	authority, err := creds.NewAuthority("ours")
 	require.NoError(t, err)
-	const previous link.Purpose = "zoneproof-queries/3"
+	const next link.Purpose = "zoneproof-queries/100"
+	link.SpeakToo(t, next, link.Queries)
+	current := link.Queries.Version()
 	for _, c := range []struct {
 		dials, serves link.Purpose
 		want          link.Version
 	}{
-		{link.Queries, link.Queries, 5}, {previous, link.Queries, 3}, {link.Queries, previous, 3},
-		{"zoneproof-queries/4", link.Queries, 4}, {link.Queries, "zoneproof-queries/4", 4},
+		{next, next, 100}, {next, link.Queries, current}, {link.Queries, next, current},
+		{link.Queries, "zoneproof-queries/4", 0}, {link.Queries, "zoneproof-queries/3", 0},
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -49,6 +51,12 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 			node.Serve(ctx, listener, map[link.Purpose]link.Handler{c.serves: send}, slog.New(slog.DiscardHandler))
 		})
 		raw, err := endpoint(t, authority, "router:0").Dial(ctx, listener.Addr().String(), "node:0a", c.dials)
+		if c.want == 0 {
+			require.ErrorIs(t, err, link.ErrTooOld)
+			stop()
+			serving.Wait()
+			continue
+		}
 		require.NoError(t, err)
 		conn := link.New(raw)
 		frame, err := conn.Receive()
@@ -56,7 +64,7 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 		var got stamp
 		require.NoError(t, frame.Decode(&got))
 		require.Equal(t, stamp{c.want, c.want}, got)
-		require.Equal(t, c.want >= 4, conn.Speaks(4))
+		require.Equal(t, c.want == 100, conn.Speaks(100))
 		require.NoError(t, conn.Close())
 		stop()
 		serving.Wait()

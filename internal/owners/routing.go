@@ -81,9 +81,6 @@ type Routing struct {
 	Rows
 }
 
-// Founded is the Routing of statements from release 0.2.0, which knows only the founding ranges.
-var Founded = Routing{Rows: EveryRow}
-
 // Basis is what a statement's route rests on. The zero value rests on nothing.
 type Basis struct {
 	Map *Map

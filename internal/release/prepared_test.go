@@ -1,14 +1,13 @@
 package release
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/node/schema"
+	"zoneproof/internal/link"
 )
 
 // The part holds a lock that the migration needs, and only a router can settle it.
@@ -55,22 +54,25 @@ func defineBetweenMigrations(t *testing.T, r release) {
 	u.query("CREATE TABLE early ()")
 }
 
-// The older primary could not lead a migrated shard, so a rolling upgrade from it must halt with nothing changed.
-func TestAShardThatAnOlderReleaseLeadsIsNotMigrated(t *testing.T) {
+// A rolling upgrade that skips a release must halt with nothing changed.
+func TestANodeDoesNotStartBesideAnOlderRelease(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	older := binaryOf(t, releases[1].commit)
+	older := binaryOf(t, releases[len(releases)-2].commit)
 	u := newUpgrade(t, older)
 	u.up()
 	u.binary = older
-	for shard := range shards {
-		u.lead(shard, "b")
-	}
-	u.restart("a", devtest.Binary(t))
-	u.await(func(found [shards]dev.Shard) bool {
-		return strings.Contains(dev.LogTail(found[0][0].Log, 30), schema.ErrTooOld.Error())
-	})
-	require.False(t, u.shards()[0][0].CaughtUp, "an upgrade must not go on")
-	u.connect(1)
-	require.Equal(t, []string{"revision 2"}, u.query("SELECT obj_description('zoneproof'::regnamespace, 'pg_namespace')"))
+	u.lead(0, "b")
+	node := u.shards()[0][0]
+	u.dev("kill", node.Name)
+	list := func() string { return run(t, "find", node.DataDir, "-type", "f", "-printf", `%p %s %T@\n`) }
+	before := list()
+	u.install(devtest.Binary(t))
+	u.dev("start", node.Name)
+	u.await(func(found [shards]dev.Shard) bool { return found[0][0].Exit != "" })
+	require.Contains(t, dev.LogTail(node.Log, 5), link.ErrTooOld.Error())
+	require.Equal(t, before, list())
+	u.install(older)
+	u.dev("start", node.Name)
+	u.lead(0, "a")
 }

@@ -87,6 +87,7 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 		pgtest.Query(t, conn, `BEGIN; SET LOCAL event_triggers = off; CREATE TABLE public.queue (place int PRIMARY KEY DEFERRABLE);
 			INSERT INTO zoneproof.placements (relid) VALUES ('public.queue'::regclass);
 			UPDATE zoneproof.ddl SET permitted = true; UPDATE zoneproof.ddl SET permitted = false; COMMIT`)
+		require.ErrorIs(t, schema.RequirePrevious(t.Context(), conn), terse.Choose(r.revision < schema.Revision-1, schema.ErrTooOld, nil))
 		const lettersSQL = "SELECT datctype FROM pg_database"
 		before, letters := pgtest.Query(t, conn, ownObjects), pgtest.Value(t, conn, lettersSQL)
 

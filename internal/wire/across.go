@@ -129,7 +129,7 @@ type Standing struct {
 	// Token names the request, if its Cut has Whole or an Errand.
 	Token uint64
 	// Calm is how long the node had had no commit across shards, after the request took its snapshots. Those have
-	// all that any shard had shown, as of Lag before the request came. Both need version 5.
+	// all that any shard had shown, as of Lag before the request came.
 	Calm, Lag time.Duration
 }
 
@@ -161,9 +161,6 @@ func (cut *Cut) code(c *coder) {
 	c.flag(&cut.Quiet)
 	number(c, &cut.ReplyHold)
 	c.flag(&cut.Lasting)
-	if c.version < 4 {
-		return
-	}
 	if c.flag(&cut.Whole); optional(c, &cut.Errand) {
 		cut.Errand.code(c)
 	}
@@ -192,13 +189,10 @@ func (s *Standing) code(c *coder) {
 	c.flag(&s.Broken)
 	c.flag(&s.Paused)
 	number(c, &s.Commits.Changes)
-	if c.flag(&s.Again); c.version >= 4 {
-		number(c, &s.Token)
-	}
-	if c.version >= 5 {
-		number(c, &s.Calm)
-		number(c, &s.Lag)
-	}
+	c.flag(&s.Again)
+	number(c, &s.Token)
+	number(c, &s.Calm)
+	number(c, &s.Lag)
 }
 
 // optional reports whether a value follows, and makes room for one that is read.

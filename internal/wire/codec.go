@@ -18,7 +18,7 @@ import (
 // numbers as varints, and lists and strings after their lengths.
 //
 // A released version's list never changes. A later field goes under a test such
-// as c.version >= 4, so a peer that speaks an earlier version never sees it.
+// as c.version >= 6, so a peer that speaks an earlier version never sees it.
 
 var errMalformed = errors.New("the message is malformed")
 
@@ -58,20 +58,16 @@ func (r *Request) code(c *coder) {
 	}
 	c.flag(&r.OnlyReads)
 	c.context(&r.Context)
-	if c.version >= 4 {
-		codeLevels(c, &r.Levels)
-		number(c, &r.Fences)
-		codeRouting(c, &r.Routing)
-		number(c, &r.ObligationsMet)
-		c.flag(&r.TakesObligations)
+	codeLevels(c, &r.Levels)
+	number(c, &r.Fences)
+	codeRouting(c, &r.Routing)
+	number(c, &r.ObligationsMet)
+	c.flag(&r.TakesObligations)
+	for i := range length(c, &r.Resets) {
+		c.text(&r.Resets[i])
 	}
-	if c.version >= 5 {
-		for i := range length(c, &r.Resets) {
-			c.text(&r.Resets[i])
-		}
-		c.flag(&r.EndsResets)
-		number(c, &r.Sent)
-	}
+	c.flag(&r.EndsResets)
+	number(c, &r.Sent)
 }
 
 func codeRouting(c *coder, r *owners.Routing) {
@@ -105,9 +101,7 @@ func (o *Open) code(c *coder) {
 	number(c, &o.IdleLockTimeout)
 	c.flag(&o.Joins)
 	number(c, &o.Session)
-	if c.version >= 4 {
-		number(c, &o.NotBefore)
-	}
+	number(c, &o.NotBefore)
 }
 
 func (s *Step) code(c *coder) {
@@ -125,21 +119,16 @@ func (s *Step) code(c *coder) {
 	number(c, &s.MaxRows)
 	number(c, &s.Flags)
 	c.context(&s.Context)
-	if c.version >= 4 {
-		for i := range length(c, &s.Sequences) {
-			c.common(&s.Sequences[i])
-		}
+	for i := range length(c, &s.Sequences) {
+		c.common(&s.Sequences[i])
 	}
-	if c.version >= 5 && optional(c, &s.Drawn) {
+	if optional(c, &s.Drawn) {
 		c.common(&s.Drawn.Table)
 		number(c, &s.Drawn.At)
 	}
 }
 
 func (c *coder) context(value *string) {
-	if c.version < 4 {
-		return
-	}
 	changes := *value != c.lastContext
 	if c.flag(&changes); changes {
 		c.text(value)
@@ -162,16 +151,12 @@ func (r *Reply) code(c *coder) {
 	codeEntries(c, &r.Entries)
 	c.flag(&r.Sharable)
 	number(c, &r.Shown)
-	if c.version >= 4 {
-		codeLevels(c, &r.Levels)
-		number(c, &r.Time)
-		c.flag(&r.Misrouted)
-		codeObligations(c, &r.Obligations)
-	}
-	if c.version >= 5 {
-		for i := range length(c, &r.Undrawn) {
-			c.text(&r.Undrawn[i])
-		}
+	codeLevels(c, &r.Levels)
+	number(c, &r.Time)
+	c.flag(&r.Misrouted)
+	codeObligations(c, &r.Obligations)
+	for i := range length(c, &r.Undrawn) {
+		c.text(&r.Undrawn[i])
 	}
 }
 

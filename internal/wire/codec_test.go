@@ -38,16 +38,16 @@ func TestRepliesSurviveTheCodec(t *testing.T) {
 	})
 }
 
-// The bytes are those of release 0.2.0.
-func TestVersion3StaysAsReleased(t *testing.T) {
+// The bytes are those of release 0.3.1.
+func TestVersion5StaysAsReleased(t *testing.T) {
 	request := Request{
-		Stream: 1, Catalog: 2, End: Commit, Tag: Tag{3}, GID: "g",
-		Open:  &Open{Epoch: 4, After: 5, Role: "r", Settings: []Setting{{Name: "n", Value: "v"}}, Begin: "b", Key: 6, Scope: OneKey, Waited: 7, Patience: 8, IdleLockTimeout: 9},
-		Steps: []Step{{Op: Bind, SQL: "s", ParamTypes: []uint32{10}, Portal: "p", Values: []byte{11}, MaxRows: 12, Flags: Writes}},
+		Stream: 1, Catalog: 2, End: Commit, Tag: Tag{3}, GID: "g", Context: "c", Fences: 13, Resets: []string{"q"}, Sent: 14, Cut: &Cut{Stamp: 15, Whole: true},
+		Open:  &Open{Epoch: 4, After: 5, Role: "r", Settings: []Setting{{Name: "n", Value: "v"}}, Begin: "b", Key: 6, Scope: OneKey, Waited: 7, Patience: 8, IdleLockTimeout: 9, NotBefore: 16},
+		Steps: []Step{{Op: Bind, SQL: "s", ParamTypes: []uint32{10}, Portal: "p", Values: []byte{11}, MaxRows: 12, Flags: Writes | ShowsSQL | Recalls, Sequences: []string{"q"}}},
 	}
-	require.Equal(t, "01010405017201016e0176000162060107080900000201020173010a0170010b0c0101010300000000000000000000000000000001670000000000000000", hex.EncodeToString(request.Encode(nil, 3)))
-	reply := Reply{Stream: 1, Data: []byte{2}, Outcome: Aborted, Wrote: true, Durable: 4, Reason: "r"}
-	require.Equal(t, "010102030104017200000000", hex.EncodeToString(reply.Encode(nil, 3)))
+	require.Equal(t, "01010405017201016e017600016206010708090000100201020173010a0170010b0c8180030001017100010103000000000000000000000000000000016700000001000f00000000010000000000010163000d0000000000000000010171000e", hex.EncodeToString(request.Encode(nil, 5)))
+	reply := Reply{Stream: 1, Data: []byte{2}, Outcome: Aborted, Wrote: true, Durable: 4, Reason: "r", Time: 5, Undrawn: []string{"q"}, Standing: &Standing{Token: 6, Calm: 7, Lag: 8}}
+	require.Equal(t, "010102030104017201000000000000000006070800000000050000010171", hex.EncodeToString(reply.Encode(nil, 5)))
 }
 
 func FuzzRequest(f *testing.F) {

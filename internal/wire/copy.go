@@ -23,6 +23,6 @@ const (
 	CopyDone
 	CopyFail
 	// CopyPause is a CopyMore whose reply comes once PostgreSQL has asked for more than all the data so far.
-	// A CopyDone after it waits by rule 19. It needs version 3.
+	// A CopyDone after it waits by rule 19.
 	CopyPause
 )

@@ -51,7 +51,7 @@ func (t Tag) Shape() Shape {
 const MaxSearchBytes = 256 << 20
 
 // Fence is a Resolve by a router that did not send the commit. The primary first refuses each tag's
-// seed for good, and outlasts the streams that have it. It needs version 4.
+// seed for good, and outlasts the streams that have it.
 type Fence struct {
 	Resolves []Resolve
 }

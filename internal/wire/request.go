@@ -107,7 +107,7 @@ type Request struct {
 	// TakesObligations says that the router will meet those of these steps. Otherwise any fails them.
 	TakesObligations bool
 	// Resets names tables that the transaction has locked against inserts, before it may set a sequence.
-	// EndsResets says that it will set no more, as its end does. Both need version 5.
+	// EndsResets says that it will set no more, as its end does.
 	Resets     []string
 	EndsResets bool
 	// Sent is when a request with [Writes] left, by the clock of [Drawn].
@@ -141,7 +141,7 @@ type Open struct {
 	Joins bool
 	// Session is the pid that the client knows its session by, or zero.
 	Session uint32
-	// NotBefore is the earliest time at which the transaction may begin, in microseconds since 1970. It needs version 4.
+	// NotBefore is the earliest time at which the transaction may begin, in microseconds since 1970.
 	NotBefore int64
 }
 
@@ -179,11 +179,11 @@ type Step struct {
 	Values  []byte
 	MaxRows uint32
 	Flags   StepFlags
-	// Context is what the shard's built-ins need of the router: see package builtin. It needs version 4.
+	// Context is what the shard's built-ins need of the router: see package builtin.
 	Context string
 	// Sequences are the interleaved ones that a step which runs a statement may draw from.
 	Sequences []string
-	// Drawn is set if the statement stores values that were drawn before it had its table's lock. It needs version 5.
+	// Drawn is set if the statement stores values that were drawn before it had its table's lock.
 	Drawn *Drawn
 }
 
@@ -255,13 +255,11 @@ const (
 	PausesTriggers
 	// PausesCascades joins PausesTriggers if the statement updates zoneproof.own_round instead. It then pauses after each round of its triggers too.
 	PausesCascades
-	// NeedsUpgrade marks a statement that counts on this release's node or SQL. It is never sent to a node of the previous one.
-	NeedsUpgrade
+	_ // which the previous release may set, and no node reads
 	// ShowsSQL marks a statement whose dynamic SQL the node must see and judge. Without Unkeyed, that may do
-	// only what zoneproof.keeps_to_shard allows. A node of version 3 ignores it.
+	// only what zoneproof.keeps_to_shard allows.
 	ShowsSQL
 	// Recalls marks a statement whose code may call currval or lastval. The node draws nothing for it on its backend.
-	// A node before release 0.3.1 ignores it, and those that follow.
 	Recalls
 	// DrawsUnnamed marks a statement that may draw from other sequences than its step's. The node reaches all
 	// the request's levels before it, and then tells those of all that the transaction has used.
@@ -313,14 +311,14 @@ type Reply struct {
 	Sharable bool
 	// Levels are those that the steps' Sequences have reached.
 	Levels []Level
-	// Time is the shard's when the reply was made, in microseconds since 1970. It needs version 4.
+	// Time is the shard's when the reply was made, in microseconds since 1970.
 	Time int64
 	// Misrouted, with Failed and no Data, stands for WrongMap in an open transaction. Nothing of the
 	// request has run, and the stream stays open whatever its End.
 	Misrouted bool
-	// Obligations are what the steps have left for the router to check, whether or not they succeeded. They need version 4.
+	// Obligations are what the steps have left for the router to check, whether or not they succeeded.
 	Obligations []Obligation
-	// Undrawn names some of the steps' Sequences from which the stream has yet to draw. It needs version 5.
+	// Undrawn names some of the steps' Sequences from which the stream has yet to draw.
 	Undrawn []string
 }
 

@@ -90,7 +90,6 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	if err != nil {
 		return nil, err
 	}
-	seen := look(ctx, l)
 	t, err := l.Publish(ctx, func(*topology.Topology) error { return nil }) // to have the fleet's newest
 	if err != nil {
 		return nil, err
@@ -98,9 +97,6 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	state, err := begin(request, last, t)
 	if err != nil || state == last {
 		return state, err
-	}
-	if err := state.heedFormats(last, seen); err != nil {
-		return nil, err
 	}
 	if _, err := l.Publish(ctx, state.stage); err != nil {
 		return nil, err

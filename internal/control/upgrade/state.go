@@ -58,7 +58,7 @@ type State struct {
 	Before [topology.Zones]string `json:"before"`
 	// Same is an image of the very program that ran then, if the fleet ran its hosts' own binary.
 	Same string `json:"same,omitempty"`
-	// Moved says that those images are known to be later than release 0.2.0, and so can run any shard.
+	// Moved is always set. Without it, the previous release's control plane refuses some rollbacks.
 	Moved bool `json:"moved,omitempty"`
 
 	Stage Stage `json:"stage"`
@@ -103,7 +103,7 @@ func begin(request Request, last *State, t *topology.Topology) (*State, error) {
 	if err := check(request, t); err != nil {
 		return nil, err
 	}
-	next := &State{Format: stateFormat, Request: request, Stage: Fetching, Progress: "starting"}
+	next := &State{Format: stateFormat, Request: request, Moved: true, Stage: Fetching, Progress: "starting"}
 	if last == nil || !last.concerns(t) { // etcd is empty or old
 		last = recoveredFor(request, t)
 	} else if last.Running() && last.superseded(t) {

@@ -66,10 +66,7 @@ func lasts(since *time.Time, holds bool, now time.Time, d time.Duration) bool {
 // only if there is nothing to go back to. The hosts still restart no seat that a shard needs.
 func (s *stepper) fatal(v view) (problems []string) {
 	if s.Rollback {
-		if err := s.checkRollback(v.cluster); err != nil {
-			return []string{err.Error()}
-		}
-		return v.replaced(s.Before, s.Same)
+		return append(v.tooOld(s.Before[:]...), v.replaced(s.Before, s.Same)...)
 	}
 	if v.Policy.Paused {
 		return []string{errPaused.Error()}

@@ -136,9 +136,7 @@ func TestItHalts(t *testing.T) {
 		"router:1 is not ready, for 30s":      {Soaking, func(v view) { v.hosts["b"].Processes[1].Ready = false }, 1},
 		"node:0a is not caught up, after 15m": {Soaking, down(0), 1},
 		"planned failovers are paused":        {Soaking, func(v view) { v.Policy.Paused = true }, 1},
-		"release, 0.2.0, cannot run such a shard": {Fetching, func(v view) {
-			v.cluster.Shards[0].Tenure, v.hosts["b"].Images[0].Release = 1, "0.2.0"
-		}, 0},
+		"release 0.3.0, which does not run":   {Fetching, func(v view) { v.hosts["b"].Images[0].Release = "0.3.0" }, 0},
 		"node:0a keeps ending": {Soaking, func(v view) {
 			v.hosts["a"].Processes[0].Ready, v.hosts["a"].Processes[0].Failures = false, maxFailures
 		}, 1},
@@ -177,14 +175,14 @@ func TestARollbackBeginsWithTheZoneThatIsUnwell(t *testing.T) {
 	assert.Equal(t, version+2, w.Version)
 }
 
-func TestARollbackHaltsOnceRowsHaveMoved(t *testing.T) {
+func TestARollbackHaltsBeforeAReleaseThatIsTooOld(t *testing.T) {
 	w := newWorld(t)
 	w.finish()
 	w.request(backward)
-	w.spoil = func(v view) { v.cluster.Shards[0].Tenure = 1 }
+	w.spoil = func(v view) { v.hosts["b"].Images = []host.Image{{Name: oldImage, Ready: true, Release: "0.3.0"}} }
 	w.finish()
 	assert.Equal(t, Halted, w.Stage)
-	assert.Contains(t, w.Progress, "0.2.0 cannot run such a shard")
+	assert.Contains(t, w.Progress, "release 0.3.0, which does not run beside this one")
 	assert.NotContains(t, w.running, oldImage)
 }
 

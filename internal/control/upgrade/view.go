@@ -118,11 +118,16 @@ func (v view) crashing(zone topology.Zone, image string) (problems []string) {
 	return problems
 }
 
-// tooOld names an image whose release can't run the cluster's shards.
-func (v view) tooOld(image string) []string {
+// unspoken are the releases that this one does not run beside.
+var unspoken = []string{"0.1.0", "0.2.0", "0.3.0"}
+
+// tooOld names an image of one of those.
+func (v view) tooOld(images ...string) []string {
 	for _, status := range v.hosts {
-		if status != nil && status.Image(image).Release == "0.2.0" && hasOutgrown(v.cluster) {
-			return []string{outgrown + ", and the image's release, 0.2.0, cannot run such a shard"}
+		for _, image := range images {
+			if status != nil && slices.Contains(unspoken, status.Image(image).Release) {
+				return []string{fmt.Sprintf("the image has release %s, which does not run beside this one", status.Image(image).Release)}
+			}
 		}
 	}
 	return nil

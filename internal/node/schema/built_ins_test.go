@@ -69,9 +69,8 @@ func TestWrappersHoldWhereverABuiltInIsCalled(t *testing.T) {
 	assert.ErrorContains(t, caught, "would describe one shard")
 	requireRefusal(t, "part of an aggregate", b.try(ddl("CREATE AGGREGATE last_size(regclass) (STYPE = regclass, SFUNC = latest, FINALFUNC = pg_table_size)")))
 
-	// The node's sessions pass, and so does a client of a router that gives no context.
+	// The node's sessions pass.
 	pgtest.Query(t, b.node, "SELECT "+lsn+", pg_current_snapshot(), current_query()")
-	b.commit(b.key.GiveContext(builtin.Unwrapped), "SELECT "+lsn+", txid_current()")
 }
 
 func TestOnlyTheNodeGivesAContext(t *testing.T) {
@@ -88,6 +87,6 @@ func TestOnlyTheNodeGivesAContext(t *testing.T) {
 	b.must("COMMIT")
 	requireRefusal(t, "current_query", b.try("SELECT current_query()"))
 	requireRefusal(t, "current_query", b.try(give, "RESET ALL", "SELECT current_query()"))
-	requireState(t, denied, b.try(`SELECT zoneproof.give_context('guess', '{"unwrapped":true}')`))
-	requireState(t, denied, b.try(`SET session_preload_libraries = '{"unwrapped":true}'`))
+	requireState(t, denied, b.try(`SELECT zoneproof.give_context('guess', '{"own":["rest"]}')`))
+	requireState(t, denied, b.try(`SET session_preload_libraries = '{"own":["rest"]}'`))
 }

@@ -3,7 +3,6 @@ package schema_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,45 +73,7 @@ func TestAShardThatMayHaveLostADealGrantsNoLock(t *testing.T) {
 	deal, err := schema.DealLocks(t.Context(), s.node, &wire.DealLocks{Recall: wire.AllLots})
 	require.NoError(t, err)
 	requireState(t, "55P03", b.try(lock))
-	requireState(t, denied, b.try("SELECT zoneproof.recall_locks()"))
 	_, err = schema.DealLocks(t.Context(), s.node, &wire.DealLocks{Heard: *deal})
 	require.NoError(t, err)
 	b.must(lock)
-}
-
-func TestARecallOnShard0AloneLeavesOneGranter(t *testing.T) {
-	t.Parallel()
-	shards := []*shard{startShard(t, 0, 2), startShard(t, 1, 2)}
-	spread := func() {
-		pgtest.Value(t, shards[0].node, "WITH aged AS (UPDATE zoneproof.lock_recalls SET asked = '-infinity') SELECT 1")
-		call := wire.DealLocks{Spread: true}
-		for _, s := range shards {
-			deal, err := schema.DealLocks(t.Context(), s.node, &call)
-			require.NoError(t, err)
-			call.Heard = *deal
-		}
-	}
-	take := fmt.Sprintf("SELECT zoneproof.take_lock(%d, false, false, false, false) IS TRUE", shards[0].keyOn(1))
-	for _, s := range shards {
-		require.NoError(t, s.node.Exec(t.Context(), `BEGIN; SET LOCAL event_triggers = off;
-			CREATE OR REPLACE FUNCTION zoneproof.is_rolled_back() RETURNS boolean RETURN true; COMMIT`).Close())
-	}
-	home, other := shards[0].backend(t, owner), shards[1].backend(t, owner)
-	granters := func() string { return home.value(take) + other.value(take) }
-	spread()
-	require.Equal(t, "ft", granters())
-
-	giveUp := strings.TrimSuffix(home.value("SELECT zoneproof.recall_locks()"), " FROM zoneproof.shards()")
-	require.Empty(t, home.value(giveUp))
-	require.Equal(t, "ft", granters(), "only shard 0 has been called")
-
-	takeBack := other.value(giveUp)
-	requireState(t, "55000", home.try(strings.Replace(takeBack, ", 1, ", ", 2, ", 1)))
-	home.must(takeBack)
-	require.Equal(t, "tf", granters())
-
-	spread()
-	requireState(t, "55000", home.try(takeBack))
-	requireState(t, "55000", other.try(giveUp))
-	require.Equal(t, "ft", granters(), "the statements of an earlier recall give shard 0 nothing")
 }

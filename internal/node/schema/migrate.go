@@ -14,7 +14,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 )
 
@@ -97,11 +96,11 @@ func Migrated(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 }
 
 // ErrTooOld says that a shard's primary is of a release that this one does not run beside.
-var ErrTooOld = errors.New("the shard's primary is older than release 0.2.0: upgrade to that first, or stop the whole cluster and start this release")
+var ErrTooOld = errors.New("the shard's primary is older than release 0.3.1: upgrade to that first, or stop the whole cluster and start this release")
 
 // RequirePrevious returns ErrTooOld unless the previous release has migrated a shard.
 func RequirePrevious(ctx context.Context, conn *pgconn.PgConn) error {
-	rows, err := readRecord(ctx, conn, "SELECT FROM zoneproof.revisions WHERE number >= $1", strconv.Itoa(catalog.LeastRevision))
+	rows, err := readRecord(ctx, conn, "SELECT FROM zoneproof.revisions WHERE number >= $1", strconv.Itoa(Revision-1))
 	if err == nil && len(rows) == 0 {
 		return ErrTooOld
 	}

@@ -139,9 +139,3 @@ func CutTenure(values []byte) (first []byte, _ owners.Tenure, found bool) {
 	}
 	return values[:boolBytes], owners.Tenure(binary.BigEndian.Uint64(values[boolBytes+lengthBytes:])), true
 }
-
-// HasLaterFormat says that release 0.2.0 would refuse to serve the shard.
-func HasLaterFormat(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	rows, err := query(ctx, conn, "SELECT FROM zoneproof.installation WHERE format > $1", fmt.Sprint(Format))
-	return len(rows) > 0, err
-}

@@ -13,9 +13,8 @@ import (
 	"zoneproof/internal/link"
 )
 
-// Taking heartbeats cost a quiet node a tenth of its CPU. So from this version on, the
-// gauges come first, at eight bytes each. The rest follows as CBOR, and is decoded only when it changes.
-const gaugedVersion link.Version = 2
+// Plain CBOR would cost a quiet node a tenth of its CPU. So a heartbeat's gauges come
+// first, at eight bytes each. The rest follows as CBOR, and is decoded only when it changes.
 
 var errShortHeartbeat = errors.New("the heartbeat is cut short")
 
@@ -47,11 +46,8 @@ type sentBeat struct {
 	gauged []byte
 }
 
-// Encode appends the heartbeat as a link of this version carries it.
-func (s *sentBeat) Encode(data []byte, version link.Version) []byte {
-	if version < gaugedVersion {
-		return appendCBOR(data, s.beat)
-	}
+// Encode appends the heartbeat.
+func (s *sentBeat) Encode(data []byte, _ link.Version) []byte {
 	if s.gauged == nil {
 		rest, gauges := *s.beat, make([]byte, 0, 1<<10)
 		rest.swapGauges(func(gauge uint64) uint64 {
@@ -78,12 +74,8 @@ type heardBeats struct {
 }
 
 // Decode makes a new last.
-func (h *heardBeats) Decode(data []byte, version link.Version) error {
+func (h *heardBeats) Decode(data []byte, _ link.Version) error {
 	const gaugeBytes = 8 * (17 + 3*election.Seats)
-	if version < gaugedVersion {
-		h.last = new(heartbeat)
-		return cbor.Unmarshal(data, h.last)
-	}
 	if len(data) <= gaugeBytes {
 		return errShortHeartbeat
 	}

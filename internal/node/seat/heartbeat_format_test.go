@@ -12,42 +12,39 @@ import (
 	"zoneproof/internal/link"
 )
 
-func TestAHeartbeatArrivesWholeInEachVersion(t *testing.T) {
+var beatVersion = link.Heartbeats.Version()
+
+func TestAHeartbeatArrivesWhole(t *testing.T) {
 	random := rand.New(rand.NewSource(1))
-	for _, version := range []link.Version{1, link.Heartbeats.Version()} {
-		var heard heardBeats
-		var beat heartbeat
-		var sent, got []*heartbeat
-		for i := range 60 {
-			if i%3 == 0 {
-				value, ok := quick.Value(reflect.TypeFor[heartbeat](), random)
-				require.True(t, ok)
-				beat = value.Interface().(heartbeat)
-			} else {
-				beat.swapGauges(func(uint64) uint64 { return uint64(random.Int31n(1 << 30)) })
-			}
-			data := (&sentBeat{beat: &beat}).Encode(nil, version)
-			plain, err := cbor.Marshal(&beat)
-			require.NoError(t, err)
-			want := new(heartbeat) // which lacks the fields that are never sent
-			require.NoError(t, cbor.Unmarshal(plain, want))
-			if version == 1 {
-				require.Equal(t, plain, data, "as release 0.2.0 reads it")
-			}
-			require.Error(t, heard.Decode(data[:random.Intn(len(data))], version))
-			require.NoError(t, heard.Decode(data, version))
-			clear(data)
-			sent, got = append(sent, want), append(got, heard.last)
+	var heard heardBeats
+	var beat heartbeat
+	var sent, got []*heartbeat
+	for i := range 60 {
+		if i%3 == 0 {
+			value, ok := quick.Value(reflect.TypeFor[heartbeat](), random)
+			require.True(t, ok)
+			beat = value.Interface().(heartbeat)
+		} else {
+			beat.swapGauges(func(uint64) uint64 { return uint64(random.Int31n(1 << 30)) })
 		}
-		require.Equal(t, sent, got)
+		data := (&sentBeat{beat: &beat}).Encode(nil, beatVersion)
+		plain, err := cbor.Marshal(&beat)
+		require.NoError(t, err)
+		want := new(heartbeat) // which lacks the fields that are never sent
+		require.NoError(t, cbor.Unmarshal(plain, want))
+		require.Error(t, heard.Decode(data[:random.Intn(len(data))], beatVersion))
+		require.NoError(t, heard.Decode(data, beatVersion))
+		clear(data)
+		sent, got = append(sent, want), append(got, heard.last)
 	}
+	require.Equal(t, sent, got)
 }
 
 func FuzzHeartbeat(f *testing.F) {
-	f.Add((&sentBeat{beat: new(heartbeat)}).Encode(nil, gaugedVersion))
+	f.Add((&sentBeat{beat: new(heartbeat)}).Encode(nil, beatVersion))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var heard heardBeats
-		first := heard.Decode(data, gaugedVersion)
-		require.Equal(t, first, heard.Decode(data, gaugedVersion))
+		first := heard.Decode(data, beatVersion)
+		require.Equal(t, first, heard.Decode(data, beatVersion))
 	})
 }

@@ -27,8 +27,6 @@ type advice struct {
 	version uint64
 	text    string
 	mayEnd  bool
-	// laterFormat is as in wire.Report.
-	laterFormat bool
 }
 
 func (s *Server) pollAdvice(d *duty.Duty) error {
@@ -40,9 +38,6 @@ func (s *Server) pollAdvice(d *duty.Duty) error {
 		return nil
 	}
 	var err error
-	if now.laterFormat, err = withOwn(s.own, d, schema.HasLaterFormat); err != nil {
-		return err
-	}
 	if now.mayEnd, err = withOwn(s.own, d, schema.DisplacedMayChange); err != nil {
 		return err
 	}

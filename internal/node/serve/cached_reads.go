@@ -100,7 +100,7 @@ func (c *cachedReads) keep(ctx context.Context, own *ownPool, d *duty.Duty) (loa
 // answer takes a read that could join a group, if the cache has its answer. It never blocks.
 func (c *cachedReads) answer(m *member) bool {
 	kept, s := c.current.Load(), m.server
-	if kept == nil || !m.peer.conn.Speaks(4) {
+	if kept == nil {
 		return false
 	}
 	entry, wanted := kept.Get(m.request)

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"zoneproof/internal/builtin"
 	"zoneproof/internal/wire"
 )
 
@@ -25,9 +24,6 @@ func (j *job) giveContextOf(step *wire.Step) {
 }
 
 func (j *job) giveContext(text string) {
-	if j.peer != nil && !j.peer.conn.Speaks(4) && j.needsReset { // a tame statement calls no wrapper
-		text = builtin.Unwrapped
-	}
 	if text != j.context.text || j.context.doubted {
 		j.context = givenContext{text: text}
 		j.queueOwn(ownPart, j.backend.OwnPortal(), j.key.GiveContext(text))

@@ -21,7 +21,7 @@ func (j *job) offerErrand() {
 	defer s.mu.Unlock()
 	left := maxCouriers
 	for p := range s.peers {
-		if left > 0 && p != j.peer && chans.Closed(p.ready) && p.conn.Speaks(4) {
+		if left > 0 && p != j.peer && chans.Closed(p.ready) {
 			p.conn.Send(wire.KindErrand, j.Cut.Errand)
 			left--
 		}

@@ -40,13 +40,3 @@ func (s *Server) outlastPrepared(ctx context.Context, d *duty.Duty) error {
 	defer cancel()
 	return order.OutlastParts(ctx)
 }
-
-// hasOldRouter reports whether one of the previous release is linked. It needs mu.
-func (s *Server) hasOldRouter() bool {
-	for p := range s.peers {
-		if !p.conn.Speaks(4) {
-			return true
-		}
-	}
-	return false
-}

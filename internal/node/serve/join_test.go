@@ -1,15 +1,11 @@
 package serve_test
 
 import (
-	"log/slog"
-	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/creds"
-	"zoneproof/internal/link"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve"
 	"zoneproof/internal/topology"
@@ -59,28 +55,4 @@ func TestAJoinSpreadsNoStoppedSequence(t *testing.T) {
 	require.NoError(t, n.admin.Exec(t.Context(), "SET event_triggers = off; CREATE SEQUENCE public.numbers; ALTER SEQUENCE public.numbers OWNER TO pg_database_owner").Close())
 	require.NoError(t, schema.StopSequences(t.Context(), n.admin))
 	require.Contains(t, n.join(wire.BeginJoin).Moved.Failure, "set them first: public.numbers")
-}
-
-// dialAsPreviousRelease speaks as a router of release 0.2.0 does.
-func (n *node) dialAsPreviousRelease() *router {
-	authority, err := creds.NewAuthority("test")
-	require.NoError(n.t, err)
-	endpoint := func(name string) *link.Endpoint {
-		identity, err := authority.Issue(name)
-		require.NoError(n.t, err)
-		return link.NewEndpoint(identity, nil)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(n.t, err)
-	own, handlers := endpoint("node:0a"), map[link.Purpose]link.Handler{link.Queries: n.server.Handle}
-	n.work.Go(func() { own.Serve(n.ctx, listener, handlers, slog.New(slog.DiscardHandler)) })
-	raw, err := endpoint("router:1").Dial(n.ctx, listener.Addr().String(), "node:0a", "zoneproof-queries/3")
-	require.NoError(n.t, err)
-	return n.greet(raw, wire.Hello{Run: 1, Attempt: 1})
-}
-
-func TestARouterThatCouldNeverCountAJoinIsRefused(t *testing.T) {
-	old := startNode(t, 4, listingAThird(t)).dialAsPreviousRelease()
-	old.awaitStatus(func(s wire.Status) bool { return s.Catalog > 0 })
-	old.begin().send(wire.Commit, query("SELECT * FROM t")).expectError("0A000")
 }

@@ -219,7 +219,7 @@ func (s *Server) remind(d *duty.Duty, turn int) {
 		return
 	}
 	routers := s.peersWhere(func(p *peer) bool {
-		return strings.HasPrefix(p.name, "router:") && chans.Closed(p.ready) && p.conn.Speaks(4)
+		return strings.HasPrefix(p.name, "router:") && chans.Closed(p.ready)
 	})
 	if len(routers) > 0 {
 		slices.SortFunc(routers, func(a, b *peer) int { return cmp.Compare(a.hello.Run, b.hello.Run) })

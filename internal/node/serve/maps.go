@@ -46,7 +46,7 @@ func (s *Server) announceMap(history *owners.History) {
 }
 
 func (p *peer) sendMap(m *owners.Map) {
-	if m != nil && m.Moved() && p.conn.Speaks(4) {
+	if m != nil && m.Moved() {
 		p.conn.Send(wire.KindMap, m.Holdings())
 	}
 }

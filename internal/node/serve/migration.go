@@ -72,9 +72,6 @@ func (s *Server) loadKey(d *duty.Duty) (*schema.Key, error) {
 // report keeps an upgrade from going on to the next zone before the migration is done.
 func (s *Server) report() *wire.Report {
 	report := s.config.Seat.Report()
-	if known := s.advice.Load(); known != nil {
-		report.LaterFormat = known.laterFormat
-	}
 	if now, _ := s.config.Seat.Current(); s.awaitsMigration(now) {
 		report.CaughtUp, report.Whole = false, false
 		report.Why = "the shard's SQL is not yet migrated to this release; if that lasts, the node's log says what is in the way"

@@ -12,7 +12,6 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/node/twophase"
-	"zoneproof/internal/owners"
 	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
@@ -167,9 +166,6 @@ func dispatch[T any](frame link.Frame, handle func(*T) error) error {
 func (p *peer) onRequest(request *wire.Request) error {
 	if err := validate(request); err != nil {
 		return fmt.Errorf("stream %d: %w", request.Stream, err)
-	}
-	if !p.conn.Speaks(4) && len(request.Steps) > 0 {
-		request.Routing = owners.Founded
 	}
 	p.clock.Translate(request, waits.Now())
 	st := p.stream(request.Stream)

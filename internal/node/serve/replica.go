@@ -60,7 +60,7 @@ func (st *stream) noteFreshness() {
 
 // takesReplicasCuts says that the stream began on a replica, for a router that compares those (rule 20).
 func (st *stream) takesReplicasCuts() bool {
-	return st.onReplica() && st.peer != nil && st.peer.conn.Speaks(5)
+	return st.onReplica() && st.peer != nil
 }
 
 // replicaStanding follows a request's snapshots. It is nil unless such a stream has asked for one.

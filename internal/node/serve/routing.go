@@ -20,8 +20,6 @@ const (
 	reasonSilent   = "the shard's PostgreSQL does not answer"
 )
 
-var oldRouterError = newError(featureNotSupported, "a router of release 0.2.0 cannot use a shard whose rows have moved", "Upgrade the router.")
-
 // routed is how a job stands with the shard's steps (rule 31).
 type routed struct {
 	// history is from before its steps ran. It is nil if they use no sharded rows.
@@ -89,11 +87,8 @@ func (j *job) awaitStep(tries int) bool {
 
 func (j *job) heed(verdict tenure.Verdict) {
 	switch {
-	case verdict == tenure.Sound && !j.opensForStranger() && !j.lacksShards():
+	case verdict == tenure.Sound && !j.opensForStranger():
 	case verdict == tenure.Doubted && flagsOf(j.Steps)&wire.DDL != 0: // which may be what lets the shard delete its rows
-	case j.fromOldRouter():
-		j.fail(oldRouterError)
-		j.dropsBackend = true
 	case verdict == tenure.Doubted && j.onReplica():
 		j.refuse(wire.NeedsPrimary, reasonDoubted)
 	case verdict == tenure.Doubted:
@@ -114,19 +109,8 @@ func (j *job) heed(verdict tenure.Verdict) {
 // opensForStranger is true if one key has chosen this shard, which doesn't own it. No right map does that.
 func (j *job) opensForStranger() bool {
 	key := j.open.Key
-	byKey := j.Routing.Hashes == owners.Only(key) || j.fromOldRouter() // which names no hashes
+	byKey := j.Routing.Hashes == owners.Only(key)
 	return j.first && j.open.Scope == wire.OneKey && j.Routing.Use&owners.Named != 0 && byKey && !j.history.Owns(key)
-}
-
-func (j *job) fromOldRouter() bool { return j.peer != nil && !j.peer.conn.Speaks(4) }
-
-// lacksShards is true of an old router's job once a shard is listed that it could never count (rule 36).
-func (j *job) lacksShards() bool {
-	if !j.fromOldRouter() {
-		return false
-	}
-	t, _ := j.server.config.Topology.Current()
-	return t.Added > 0
 }
 
 // askingTenure has a check on a replica also say which tenure the steps before it may have seen.
@@ -152,8 +136,6 @@ func (j *job) recheckRouting() {
 		j.refuse(wire.Aborted, reasonSilent)
 	case !after.Moved(rows, before.Tenure()) && !after.Outgrew(&j.Routing):
 		return
-	case j.fromOldRouter():
-		j.refuse(wire.Aborted, reasonMoved)
 	default:
 		j.refuse(wire.WrongMap, reasonMoved)
 	}

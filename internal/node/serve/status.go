@@ -27,7 +27,6 @@ func (s *Server) publishLocked() {
 		status.Revision = schema.Revision
 	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
-	status.OldRouter = s.hasOldRouter()
 	if now.Primary != nil {
 		status.DoubtsMap, status.AwaitsMap = s.announced.Doubted, s.announced.Waits
 		status.Unindexed = s.unindexed(now)

@@ -16,7 +16,7 @@ const callableSQL = `SELECT DISTINCT proname FROM pg_catalog.pg_proc p JOIN pg_c
 // callable are the functions of ours that a router need not refuse.
 var callable = []map[string]bool{
 	// These are for users and operators.
-	terse.SetOf(`shard_table reference_table global_index drop_global_index check_constraints begin_dump recall_locks give_up_locks take_back_locks`),
+	terse.SetOf(`shard_table reference_table global_index drop_global_index check_constraints begin_dump`),
 	// These stand in for built-ins, in statements that routers rewrite.
 	terse.SetOf(`set_config next_identity signal pg_cancel_backend pg_terminate_backend pg_database_size pg_indexes_size pg_relation_size pg_table_size
 		pg_total_relation_size pg_get_sequence_data pg_sequence_last_value pg_stat_statements pg_stat_statements_info pg_stat_statements_reset`),

@@ -69,7 +69,7 @@ func (s *Session) takeSteps(p *portal, refusal error) (replaced bool, err error)
 		}
 	}
 	if p.plan.Takes(plan.ShareSession) {
-		return false, gather.Session(s.Env, p.statement.planned(nil), &p.place, s.paramsOf(p))
+		return false, gather.Session(s.Env, p.statement.planned(nil), s.paramsOf(p))
 	}
 	return false, nil
 }

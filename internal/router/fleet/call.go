@@ -18,8 +18,8 @@ var ErrUnreachable = errors.New("the router cannot reach it")
 func (f *Fleet) Call(ctx context.Context, shard int, zone topology.Zone, call wire.Call) (wire.Answer, error) {
 	l := f.shard(shard).view.Load().links[zone]
 	if l == nil {
-		if invalid := f.shard(shard).seats[zone].invalid.Load(); invalid != nil {
-			return wire.Answer{}, fmt.Errorf("%w: %w", ErrUnreachable, *invalid)
+		if refusal := f.shard(shard).seats[zone].refusal.Load(); refusal != nil {
+			return wire.Answer{}, fmt.Errorf("%w: %w", ErrUnreachable, *refusal)
 		}
 		return wire.Answer{}, ErrUnreachable
 	}

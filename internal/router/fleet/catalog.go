@@ -266,7 +266,7 @@ func (f *Fleet) loadCatalog() {
 		err = errors.New("it is another cluster's")
 	}
 	if err == nil && kept.Catalog != nil && kept.Catalog.Revision < catalog.LeastRevision {
-		err = errors.New("it is from before the previous release, and says too little")
+		err = errors.New("it is from an old release, and says too little")
 	}
 	if err != nil {
 		kept.Catalog = nil

@@ -8,11 +8,11 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// RoundTrip returns the longest to the primaries of some shards, as lately measured. It is zero unless all have one that runs this release.
+// RoundTrip returns the longest to the primaries of some shards, as lately measured. It is zero unless all have one.
 func (f *Fleet) RoundTrip(shards []int) (longest time.Duration) {
 	for _, shard := range shards {
 		l := f.shard(shard).view.Load().primary
-		if l == nil || !l.upgraded() {
+		if l == nil {
 			return 0
 		}
 		longest = max(longest, l.conn.RecentRoundTrip(surveyInterval), time.Nanosecond)

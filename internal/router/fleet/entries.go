@@ -83,9 +83,6 @@ func (f *Fleet) find(ctx context.Context, c addressed, t Ticket) (wire.Answer, e
 		// A replica that has not replayed the whole build doesn't know the index.
 		answer, err := l.call(ctx, c.call, func(now *view) bool { return now.links[l.zone] != l || !now.statuses[l.zone].Fresh })
 		if err == nil && answer.Found != nil && !answer.Found.Unknown {
-			if !l.conn.Speaks(5) {
-				answer.Found.Lag = wire.MaxLag
-			}
 			return answer, nil
 		}
 	}

@@ -134,11 +134,6 @@ func (f *Fleet) askForMaps(ctx context.Context, shards int) ([]*wire.OwnMap, err
 	defer cancel()
 	answers := make([]*wire.OwnMap, shards)
 	return answers, inParallel(shards, func(shard int) error {
-		if primary := f.shard(shard).view.Load().primary; primary != nil && !primary.upgraded() && !f.Map().Moved() {
-			founding := f.FoundingMap() // release 0.2.0 serves no shard that has had a step
-			answers[shard] = &wire.OwnMap{Holdings: founding.Holdings(), Joined: founding.Shards()}
-			return nil
-		}
 		answer, err := f.Ask(ctx, shard, wire.Call{ReadMap: &wire.ReadMap{}})
 		answers[shard] = answer.OwnMap
 		return err

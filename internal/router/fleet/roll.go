@@ -54,17 +54,16 @@ func (f *Fleet) enroll(count int) {
 func (f *Fleet) CountShards(ctx context.Context, shard int, how wire.ReadMap) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, MaxWait)
 	defer cancel()
-	for tries := 0; f.Upgraded() || f.Topology().Added > 0; tries++ { // release 0.2.0 has no such call, and allows no join
+	for tries := 0; ; tries++ {
 		answer, err := f.shard(shard).askPrimary(ctx, wire.Call{ReadMap: &how})
 		if answer.OwnMap != nil {
 			f.owners.grow(answer.OwnMap.Joined)
-			break
+			return f.Map().Shards(), nil
 		}
 		if err != nil || !chans.Sleep(ctx, backoff(tries, retryLimit)) { // a join or a step still has the map locked
 			return 0, fmt.Errorf("shard %d has no primary, or is in a join: %w", shard, context.Cause(ctx))
 		}
 	}
-	return f.Map().Shards(), nil
 }
 
 // startLinks also has each later shard linked as it is enrolled.

@@ -29,8 +29,8 @@ type seat struct {
 	// hurry cuts a wait between dials short.
 	hurry    chan struct{}
 	attempts uint64
-	// invalid is set while dials fail for the node's certificate.
-	invalid atomic.Pointer[x509.CertificateInvalidError]
+	// refusal is set while dials fail for the node's certificate or release.
+	refusal atomic.Pointer[error]
 }
 
 func (s *seat) keepLinked(ctx context.Context) {
@@ -57,10 +57,10 @@ func (s *seat) serveLink(ctx context.Context) time.Duration {
 		l, err = s.dial(ctx)
 		return err
 	})
-	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok {
-		s.invalid.Store(&invalid)
+	if _, invalid := errors.AsType[x509.CertificateInvalidError](err); invalid || errors.Is(err, link.ErrTooOld) {
+		s.refusal.Store(new(err))
 	} else {
-		s.invalid.Store(nil)
+		s.refusal.Store(nil)
 	}
 	if err != nil {
 		f.config.Log.Debug("cannot reach a node", "err", err)

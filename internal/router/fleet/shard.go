@@ -250,8 +250,6 @@ type Shard struct {
 	// the zone Primary.
 	Led     bool
 	Primary topology.Zone
-	// Outdated says that it runs release 0.3.0 or an earlier one.
-	Outdated bool
 	// Admitting says that the primary takes new transactions.
 	Admitting bool
 	// AwaitsMap says that it has been vouched for, and serves no sharded rows until it has heard from the others (rule 35).
@@ -284,7 +282,7 @@ func (f *Fleet) Shard(index int) Shard {
 	described.Unjoined = index >= known.Shards()
 	described.OldCatalog, described.Tenure, described.Ranges = s.oldCatalog(), known.Tenure(index), known.Ranges(index)
 	if v.primary != nil {
-		described.Led, described.Primary, described.Outdated = true, v.primary.zone, !v.primary.conn.Speaks(5)
+		described.Led, described.Primary = true, v.primary.zone
 		described.AwaitsMap = v.statuses[v.primary.zone].AwaitsMap
 	}
 	if why := s.unrepeated.Load(); why != nil && v.primaryStatus().DoubtsMap {

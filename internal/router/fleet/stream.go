@@ -73,21 +73,14 @@ func (s *Stream) Shard() int { return s.link.shard.index }
 // OnReplica reports whether the stream is a replica read.
 func (s *Stream) OnReplica() bool { return s.epoch == 0 }
 
-// Send sends the stream's next request, or fails with ErrNotSent or ErrUpgrading. It never blocks,
+// Send sends the stream's next request, or fails with ErrNotSent. It never blocks,
 // and keeps nothing of r. It fills in r's Stream and Tag, and the Epoch and Waited
 // of its Open, whose After it may raise. It limits Patience to the ticket's deadline, which is also what
 // zero stands for.
 func (s *Stream) Send(r *wire.Request) error {
-	if !s.link.upgraded() && flagged(r, wire.NeedsUpgrade) {
-		return ErrUpgrading
-	}
-	if r.Cut != nil && r.Cut.Pause && s.OnReplica() && !s.link.conn.Speaks(5) {
-		return fmt.Errorf("%w to %s, which can't pause a statement", ErrNotSent, s.link.name)
-	}
 	if r.Open != nil {
 		r.Open.Epoch = s.epoch
 		s.limitPatience(r.Open)
-		s.link.fitToOldNode(r.Open)
 	}
 	s.tag(r)
 	s.owed = 0

@@ -13,7 +13,6 @@ import (
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
-	"zoneproof/internal/terse"
 )
 
 // Filled is a statement with the values written out that shards must not each
@@ -43,15 +42,14 @@ type Filled struct {
 
 // Fill rewrites a statement whose plan has MayFill. It returns nil if that can't help.
 // SchemaOf is asked about a bare name that several schemas of the path have, since the role may not use them all.
-// Upgraded says that no shard has only the functions of release 0.2.0.
-func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error), ask Ask) (*Filled, error) {
+func Fill(x *Execution, schemaOf func(name string) (string, error), ask Ask) (*Filled, error) {
 	f := &filler{compiler: compiler{Execution: x}, askFact: ask}
 	node, err := f.parse()
 	if err != nil {
 		return nil, err
 	}
 	if call := plan.SetvalOf(node.GetSelectStmt()); call != nil {
-		return f.setval(node.GetSelectStmt(), call, upgraded)
+		return f.setval(node.GetSelectStmt(), call)
 	}
 	f.stmt = node.GetInsertStmt()
 	target := f.stmt.GetRelation()
@@ -81,7 +79,7 @@ func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error
 			return nil, err
 		}
 	}
-	if filled.SQL, err = f.deparse(node); err != nil || f.checks == nil || !upgraded {
+	if filled.SQL, err = f.deparse(node); err != nil || f.checks == nil {
 		return filled, err
 	}
 	filled.NamesTable = ast.Holds(node, func(m proto.Message) bool {
@@ -96,7 +94,7 @@ func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error
 }
 
 // setval evaluates the arguments once, and has every shard apply them. It gives them one time, from which they number the reset.
-func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall, upgraded bool) (*Filled, error) {
+func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall) (*Filled, error) {
 	args := append(call.GetArgs(), cast(pg.MakeAConstStrNode("true", 0), "bool"))
 	name := stmt.GetTargetList()[0].GetResTarget().GetName()
 	if name == "" {
@@ -108,12 +106,11 @@ func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall, upgraded bool) (
 	stmt.TargetList = newSelect([]*pg.Node{cast(cast(args[0], "regclass"), "text"), cast(args[1], "int8"), cast(args[2], "bool")}).GetTargetList()
 	query, err := f.deparse(selectNode(stmt))
 	first := len(f.Params.Values) + 1
-	at := terse.Choose(upgraded, ", at", "")
 	return &Filled{
 		Ask: "SELECT pg_catalog.array_agg(s), pg_catalog.array_agg(v), pg_catalog.array_agg(c), EXTRACT(epoch FROM pg_catalog.clock_timestamp()) FROM (" + query + ") AS q (s, v, c)",
 		SQL: fmt.Sprintf(`SELECT v AS %s FROM zoneproof.shards() AS shard, LATERAL (
-			SELECT zoneproof.setval(pg_catalog.unnest($%d::pg_catalog.text[]), pg_catalog.unnest($%d::pg_catalog.int8[]), pg_catalog.unnest($%d::pg_catalog.bool[])%s)
-			FROM pg_catalog.to_timestamp($%d::pg_catalog.float8) AS at) AS q (v) WHERE shard OPERATOR(pg_catalog.=) 0 OR v OPERATOR(pg_catalog.<>) v`, quoted(name), first, first+1, first+2, at, first+3),
+			SELECT zoneproof.setval(pg_catalog.unnest($%d::pg_catalog.text[]), pg_catalog.unnest($%d::pg_catalog.int8[]), pg_catalog.unnest($%d::pg_catalog.bool[]), at)
+			FROM pg_catalog.to_timestamp($%d::pg_catalog.float8) AS at) AS q (v) WHERE shard OPERATOR(pg_catalog.=) 0 OR v OPERATOR(pg_catalog.<>) v`, quoted(name), first, first+1, first+2, first+3),
 	}, err
 }
 

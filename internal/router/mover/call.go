@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
@@ -27,8 +25,6 @@ const (
 )
 
 const shortestHold, leastWAL = 10 * time.Millisecond, 100_000
-
-var errMixed = errors.New("rows move only once every node and router runs this release: finish the upgrade, and start any node that is down")
 
 // Call is one of an operator's SQL functions about moves.
 type Call struct {
@@ -63,9 +59,6 @@ func (c Call) Answer(ctx context.Context, f *fleet.Fleet) (*Report, error) {
 }
 
 func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Report, error) {
-	if f.Mixed() {
-		return nil, errMixed
-	}
 	known := f.Map()
 	move, checkOnly := c.describe(known, args), args.flag("check_only")
 	switch {
@@ -78,8 +71,6 @@ func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Repo
 		return nil, ArgumentError("a move needs two different shards")
 	case !overlapsAny(move.Hashes, known.Ranges(move.From)):
 		return nil, ArgumentError(fmt.Sprintf("shard %d has no such hashes to move", move.From))
-	case !known.Moved() && !reachesAll(ctx, f): // a node that is down may be of the previous release
-		return nil, errMixed
 	}
 	checked, err := askSoon(ctx, f, move.From, wire.MoveCall{Op: wire.CheckMove, Move: move})
 	if err == nil && !checkOnly && !known.Moved() {
@@ -95,16 +86,6 @@ func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Repo
 	report := reportOf(move)
 	report.Warnings = checked.Warnings
 	return report, nil
-}
-
-// reachesAll gives links that are coming up as long as a request would wait.
-func reachesAll(ctx context.Context, f *fleet.Fleet) bool {
-	for began := time.Now(); !f.ReachesAll(); {
-		if time.Since(began) > fleet.MaxWait || !chans.Sleep(ctx, shortestPause) {
-			return false
-		}
-	}
-	return true
 }
 
 // describe returns the move that the call asks for, unless an argument is wrong.

@@ -26,7 +26,7 @@ const joinPatience, holdTries = 30 * time.Second, 3
 var (
 	errDrawers   = errors.New("a transaction that has used a sequence or a reference table is staying open")
 	errVersions  = errors.New("the shards' catalogs differ")
-	errAbsent    = errors.New("a shard joins only while every node is up, and every node and router runs this release")
+	errAbsent    = errors.New("a shard joins only while every node is up")
 	errJoinFate  = errors.New("the join's commit was interrupted")
 	errNotListed = errors.New("this router's topology lists no such shard: add it first")
 )
@@ -89,7 +89,7 @@ func (j *joining) try(ctx context.Context) error {
 	switch {
 	case j.shard >= len(j.fleet.Topology().Shards):
 		return errNotListed
-	case j.fleet.Mixed() || !j.again && !j.fleet.ReachesAll():
+	case !j.again && !j.fleet.ReachesAll():
 		return errAbsent
 	}
 	defer j.abandon(ctx, j.parts...)

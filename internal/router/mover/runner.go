@@ -90,8 +90,6 @@ func (r *runner) advance(ctx context.Context) (time.Duration, error) {
 	switch {
 	case r.move.State != wire.Moving:
 		return 0, r.tidy(ctx)
-	case r.fleet.Mixed():
-		return 0, errMixed
 	case r.indexed.IsZero():
 		_, err := tell(ctx, r.fleet, r.source, wire.MoveCall{Op: wire.IndexHashes, Move: r.move})
 		if err == nil {

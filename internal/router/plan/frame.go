@@ -150,7 +150,6 @@ func (f *frame) read(body string) *finding.Effects {
 	f.noteObligations()
 	f.noteOwnSettings()
 	f.noteOwnRole()
-	f.NamedStatistics = cmp.Or(statisticsIn(body), f.NamedStatistics)
 	f.AddIf(f.Has(effect.Dynamic) && NamesSetConstraints(body), effect.SetsConstraints)
 	if f.ownSnapshots {
 		f.Remove(effect.SharesSnapshot)

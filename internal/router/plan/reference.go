@@ -117,13 +117,11 @@ type Cascade struct {
 	Code, Watches bool
 	// NeedsHome is set if it is right only while all those rows are on shard 0.
 	NeedsHome bool
-	// Quotes is set if it may call current_query.
-	Quotes bool
 }
 
 // Cascade covers the writes of the statement's code too.
 func (p *Plan) Cascade() Cascade {
-	return Cascade{p.Has(effect.CascadesToCode), p.Has(effect.WatchesCopies), p.Has(effect.CascadesToHome), p.Has(effect.ReadsQueryText)}
+	return Cascade{p.Has(effect.CascadesToCode), p.Has(effect.WatchesCopies), p.Has(effect.CascadesToHome)}
 }
 
 // noteHandlers comes once a body has been read.

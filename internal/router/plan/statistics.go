@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -233,45 +232,9 @@ func (u *statisticsUses) readShardsColumn(name string) {
 	}
 }
 
-var statisticsName = regexp.MustCompile(`\b(pg_[a-z_]+|reltuples|relpages)\b`)
-
-// statisticsIn returns a name of statistics that a text has anywhere, and prefers one of sessions.
-func statisticsIn(text string) (found string) {
-	for _, name := range statisticsName.FindAllString(lexer.LowerASCII(text), -1) {
-		if isOfSessions(name) {
-			return name
-		}
-		if gatheredFunctions[name] == Sizes || describesOneShard(name) || !strings.HasPrefix(name, "pg_") || readsSequence(name) ||
-			name == sequencesView && (strings.Contains(lexer.LowerASCII(text), "last_value") || strings.Contains(text, "* ")) {
-			found = name
-		}
-	}
-	return found
-}
-
 // isOfSessions is true of what only a statement's own text can ask about sessions.
 func isOfSessions(name string) bool {
 	return name != pidFunction && gatheredFunctions[name].OfSessions() || gatheredViews[name].source.OfSessions()
-}
-
-// CheckUnreadStatistics refuses a Dynamic statement if its code, its literals or its parameters name any.
-func (p *Plan) CheckUnreadStatistics(sql string, params Params, shards int) error {
-	texts := []string{p.namedStatistics}
-	for _, t := range lexer.Tokenize(sql).Tokens {
-		if text := sql[t.Start:t.End]; lexer.IsString(text) {
-			texts = append(texts, text)
-		}
-	}
-	for _, value := range params.Values {
-		texts = append(texts, string(value))
-	}
-	switch name := statisticsIn(strings.Join(texts, " ")); {
-	case isOfSessions(name):
-		return errSessionsInCode(name)
-	case name != "" && shards > 1:
-		return errUngathered(name)
-	}
-	return nil
 }
 
 // NeedsPID reports whether a statement may ask for the session's pid where no router can write it in.
@@ -301,7 +264,6 @@ func (u *statisticsUses) checkStatistics() {
 		u.RefuseIfSharded(errUngathered(u.Ungathered))
 	}
 	u.AddIf(u.Has(effect.ListsSequences), effect.NeedsHome) // other shards keep theirs exhausted
-	p.namedStatistics = u.NamedStatistics
 	if u.Has(effect.SessionLock) && slices.ContainsFunc(p.gathered, func(use gatheredUse) bool { return use.source != Locks }) {
 		u.Refuse(errLockApart)
 	}

@@ -83,9 +83,6 @@ func (co *Coordinator) commitChecked() error {
 }
 
 func (co *Coordinator) beforeCommit() error {
-	if err := co.checkHiddenCursors(); err != nil {
-		return err
-	}
 	return co.BeforeDeferred()
 }
 

@@ -114,8 +114,6 @@ func (co *Coordinator) Close() {
 // clockHost is a [clock.Host].
 type clockHost struct{ *Coordinator }
 
-func (h clockHost) Upgraded() bool { return h.View.Upgraded() }
-
 func (h clockHost) HasPart(shard int) bool { return h.Tx.HasPart(shard) }
 
 func (h clockHost) Explicit() bool { return h.Tx.explicit }

@@ -139,8 +139,6 @@ type ConstraintMode struct {
 	// Package spanning fills in the rest once it needs them. Keys are the foreign keys that it names, of those that span shards.
 	Resolved, Defers, All bool
 	Keys                  []uint32
-	// Names has each schema and name that a shard of release 0.3.0 could not look up.
-	Names [][2]string
 }
 
 func (co *Coordinator) setConstraints(sql string) error {

@@ -27,7 +27,6 @@ type View interface {
 	Catalog() *catalog.Catalog
 	LatestCatalog(ctx context.Context) *catalog.Catalog
 	Shard(index int) fleet.Shard
-	Upgraded() bool
 }
 
 // State is what one PostgreSQL backend would know of its client.

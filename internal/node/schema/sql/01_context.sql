@@ -23,9 +23,9 @@ CREATE OR REPLACE FUNCTION zoneproof.context() RETURNS jsonb STABLE PARALLEL SAF
 RETURN split_part(zoneproof.context_text(), E'\n', 1)::jsonb;
 
 -- Whether built-ins are to be PostgreSQL's own. They are for the node and for our functions that run as it,
--- and where a node or a router of release 0.2.0 gives no context. Only later nodes set event_source.
+-- and in a PostgreSQL that no node runs, since only a node sets event_source.
 CREATE OR REPLACE FUNCTION zoneproof.is_unwrapped() RETURNS boolean STABLE PARALLEL SAFE
-RETURN CURRENT_USER = 'zoneproof_node' OR current_setting('event_source') <> 'zoneproof' OR zoneproof.context_text() IS NOT DISTINCT FROM '{"unwrapped":true}';
+RETURN CURRENT_USER = 'zoneproof_node' OR current_setting('event_source') <> 'zoneproof';
 
 CREATE OR REPLACE FUNCTION zoneproof.refuse_built_in(name text) RETURNS boolean
 LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$

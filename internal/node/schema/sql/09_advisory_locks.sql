@@ -93,7 +93,7 @@ STABLE RETURN EXISTS (
         > cardinality(array_positions(string_to_array(coalesce(current_setting('zoneproof.own_locks', true), ''), ','), name || ' ' || (zoneproof.this_shard() <> 0))));
 
 -- What the built-ins do on shard 0, the only one where a client may call them.
--- Their router has recalled the lock, or will once it sees one of release 0.2.0. No search for deadlocks sees this wait, so it is bounded.
+-- Their router has recalled the lock. No search for deadlocks sees this wait, so it is bounded.
 CREATE OR REPLACE FUNCTION zoneproof.await_lock(key bigint, pair boolean, shared boolean, waits boolean, lasting boolean) RETURNS boolean
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -112,7 +112,7 @@ BEGIN
         PERFORM pg_sleep(0.01);
     END LOOP;
     RAISE serialization_failure USING MESSAGE = 'the advisory lock could not be brought to shard 0 in time',
-        HINT = 'Retry the transaction. If this lasts after a rollback to release 0.2.0, have the database''s owner run SELECT zoneproof.recall_locks() FROM zoneproof.shards(), and then each statement that is given in reply.';
+        HINT = 'Retry the transaction.';
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.as_void(boolean) RETURNS void LANGUAGE plpgsql STRICT AS 'BEGIN END';
@@ -174,54 +174,4 @@ LANGUAGE sql BEGIN ATOMIC
     SELECT setval('zoneproof.last_deal', 0);
 END;
 
-CREATE OR REPLACE FUNCTION zoneproof.is_rolled_back() RETURNS boolean STABLE RETURN current_setting('event_source') <> 'zoneproof';
-
--- A cluster may go back to release 0.2.0 so suddenly that no router recalls the locks. Its owner then makes a deal's three calls by hand.
--- Each gives the statement of the next, so shard 0 takes a shard's locks only on that shard's word.
-CREATE OR REPLACE FUNCTION zoneproof.deal_by_hand(at_home boolean, number bigint, peers integer[]) RETURNS json
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF NOT zoneproof.is_rolled_back() OR NOT pg_has_role(session_user, 'pg_database_owner', 'USAGE') THEN
-        RAISE insufficient_privilege USING MESSAGE = 'only the database''s owner can recall the advisory locks, once every node has gone back to release 0.2.0';
-    END IF;
-    RETURN zoneproof.deal_locks(number, (-1)::bit(64), peers, '{}', (-1)::bit(64), false) WHERE at_home = (zoneproof.this_shard() = 0);
-END $$;
-
-CREATE OR REPLACE FUNCTION zoneproof.recall_locks() RETURNS text
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN 'SELECT zoneproof.give_up_locks(' || (zoneproof.deal_by_hand(true, 0, '{}') ->> 'number') || ') FROM zoneproof.shards()';
-
-CREATE OR REPLACE FUNCTION zoneproof.deal_receipt(number bigint, shard integer) RETURNS text
-IMMUTABLE RETURN left(encode(sha256(int8send(number) || int4send(shard)), 'hex'), 16);
-
-CREATE OR REPLACE FUNCTION zoneproof.give_up_locks(number bigint) RETURNS text
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    deal json := zoneproof.deal_by_hand(false, number, '{}');
-BEGIN
-    IF (deal ->> 'number')::bigint <> number OR json_array_length(deal -> 'holdovers') > 0 THEN
-        RAISE object_not_in_prerequisite_state USING MESSAGE = 'this recall is outdated, or a transaction still holds an advisory lock',
-            HINT = 'Begin again with SELECT zoneproof.recall_locks().';
-    END IF;
-    RETURN format('SELECT zoneproof.take_back_locks(%s, %s, %L) FROM pg_database LIMIT 1', -- The catalog takes it to shard 0.
-        number, zoneproof.this_shard(), zoneproof.deal_receipt(number, zoneproof.this_shard())) WHERE deal IS NOT NULL;
-END $$;
-
-CREATE OR REPLACE FUNCTION zoneproof.take_back_locks(number bigint, shard integer, receipt text) RETURNS void
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    parts text[] := ARRAY(SELECT gid FROM pg_prepared_xacts);
-BEGIN
-    IF receipt = zoneproof.deal_receipt(number, shard) THEN
-        WHILE EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = ANY (parts)) LOOP -- One may be of a lock's last holder (rule 19).
-            PERFORM pg_sleep(0.01);
-        END LOOP;
-        IF (zoneproof.deal_by_hand(true, number, ARRAY[shard]) ->> 'number')::bigint = number THEN
-            RETURN;
-        END IF;
-    END IF;
-    RAISE object_not_in_prerequisite_state USING MESSAGE = 'this statement is outdated, or is not one that zoneproof.give_up_locks gave',
-        HINT = 'Begin again with SELECT zoneproof.recall_locks().';
-END $$;
-
-REVOKE EXECUTE ON FUNCTION zoneproof.make_deal, zoneproof.deal_locks, zoneproof.doubt_deal, zoneproof.deal_by_hand, zoneproof.deal_receipt FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.make_deal, zoneproof.deal_locks, zoneproof.doubt_deal FROM PUBLIC;

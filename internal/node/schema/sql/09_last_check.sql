@@ -10,14 +10,9 @@ CREATE OR REPLACE FUNCTION zoneproof.may_defer_code() RETURNS boolean
 RETURN coalesce((zoneproof.recent_ddl() -> 'defers_code')::boolean, true);
 
 -- Routers keep the held cursors that clients declare. One that code has declared would run after the last check, and then be lost.
--- A router asks for it to be refused wherever it can't tell by itself.
 CREATE OR REPLACE FUNCTION zoneproof.close_cursors() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF pg_catalog.current_setting('zoneproof.refuses_holds', true) OPERATOR(pg_catalog.=) 'on' THEN
-        PERFORM zoneproof.refuse('a cursor WITH HOLD inside a function or a DO block is not supported', 'Send DECLARE as a statement of its own.')
-        FROM pg_catalog.pg_cursor() WHERE is_holdable;
-    END IF;
     EXECUTE 'CLOSE ALL';
 END $$;
 

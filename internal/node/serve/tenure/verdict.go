@@ -23,7 +23,7 @@ func Judge(h *owners.History, r *owners.Routing, began owners.Tenure, onPrimary 
 	switch {
 	case h.Doubted && r.Tenure > h.Tenure():
 		return Doubted
-	// The loss may include every sign that rows have moved. Only release 0.2.0 sends no count, and it could never end the doubt.
+	// The loss may include every sign that rows have moved. A request with no count rests on no map.
 	case h.Waits && (r.Shards > 0 || h.Map.Moved()):
 		return Doubted
 	case r.Use&owners.Lasting != 0 && r.Use&owners.Whichever != 0 && began < h.Tenure(): // its code may compute any key

@@ -13,7 +13,7 @@ func TestAVouchedShardThatKnowsOfNoStepAwaitsTheOthersMaps(t *testing.T) {
 	history := &owners.History{Map: owners.Founding(&topology.Topology{Shards: []topology.Shard{{}, {Start: 1 << 63}}}), Doubted: true, Waits: true}
 	request := &owners.Routing{Shards: 2, Rows: owners.EveryRow}
 	require.Equal(t, Doubted, Judge(history, request, 0, true))
-	require.Equal(t, Sound, Judge(history, &owners.Founded, 0, true), "release 0.2.0's routers could never end the doubt")
+	require.Equal(t, Sound, Judge(history, new(owners.Routing), 0, true), "it rests on no map")
 
 	history.Waits = false
 	require.Equal(t, Sound, Judge(history, request, 0, true))

@@ -20,14 +20,11 @@ const (
 	callPatience = time.Second
 	// Run looks this often at first, while shard 0 awaits a shard or a holdover, and then ever more rarely.
 	briskInterval, idleInterval = 20 * time.Millisecond, 500 * time.Millisecond
-	// watchInterval is how soon it notices a node of the previous release, which gives up no lock once it leads.
-	watchInterval = 40 * time.Millisecond
 )
 
 // Cluster is what a Dealer needs of a fleet.
 type Cluster interface {
 	Topology() *topology.Topology
-	Mixed() bool
 	Leaderless() []int
 	AskPrimary(ctx context.Context, shard int, call wire.Call) (wire.Answer, error)
 }
@@ -88,11 +85,13 @@ func (d *Dealer) Refresh(ctx context.Context, shard int) { d.round(ctx, shard) }
 // Doubt follows a lock that was found in its second place.
 func (d *Dealer) Doubt() { d.doubted.Store(true) }
 
-// Run spreads the locks whenever it may, and recalls them while the previous release runs. It sends nothing once they are all spread.
+// Run spreads the locks whenever it may. It sends nothing once they are all spread.
 func (d *Dealer) Run(ctx context.Context) {
-	mixed := false
 	for interval := briskInterval; len(d.cluster.Topology().Shards) > 1; interval = min(interval*5/4, idleInterval) {
-		if d.rest(ctx, interval, mixed) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval):
+		case <-d.wake:
 			interval = briskInterval
 			chans.Sleep(ctx, interval)
 		}
@@ -100,27 +99,8 @@ func (d *Dealer) Run(ctx context.Context) {
 			return
 		}
 		b := d.belief.Load()
-		mixed = d.cluster.Mixed()
-		if d.doubted.Swap(false) || d.owed.Load() != 0 || !b.settled || mixed && !b.counts(wire.AllLots) || !mixed && b.recalled != 0 && time.Since(b.began) > recallLife/5 {
+		if d.doubted.Swap(false) || d.owed.Load() != 0 || !b.settled || b.recalled != 0 && time.Since(b.began) > recallLife/5 {
 			d.round(ctx)
-		}
-	}
-}
-
-// rest reports whether it was cut short, by a recall or by the previous release's return.
-func (d *Dealer) rest(ctx context.Context, interval time.Duration, wasMixed bool) (woken bool) {
-	for over := time.After(interval); ; {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-over:
-			return false
-		case <-d.wake:
-			return true
-		case <-time.After(watchInterval):
-			if !wasMixed && d.cluster.Mixed() {
-				return true
-			}
 		}
 	}
 }
@@ -137,9 +117,6 @@ func (d *Dealer) round(ctx context.Context, more ...int) {
 	next, recall := *d.belief.Load(), wire.Lots(d.owed.Load())
 	if next.began.After(arrived) && recall == 0 && (more == nil || slices.Contains(next.told, more[0])) || time.Since(arrived) > 2*callPatience {
 		return
-	}
-	if d.cluster.Mixed() {
-		recall = wire.AllLots
 	}
 	down := d.cluster.Leaderless()
 	if slices.Contains(down, 0) {
@@ -195,7 +172,7 @@ func (d *Dealer) call(ctx context.Context, shard int, call wire.DealLocks) (wire
 	switch answer, err := d.cluster.AskPrimary(ctx, shard, wire.Call{DealLocks: &call}); {
 	case err != nil:
 		return wire.Deal{}, err
-	case answer.Deal == nil: // a node of the previous release
+	case answer.Deal == nil:
 		return wire.Deal{}, errors.New(answer.Error)
 	default:
 		return *answer.Deal, nil

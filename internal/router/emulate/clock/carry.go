@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/terse"
-	"zoneproof/internal/wire"
 )
 
 // CarriedFloor is no earlier than any time that the session has been given, in the open transaction too.
@@ -16,10 +14,10 @@ func (k *Keeper) CarriedFloor() int64 {
 }
 
 // AdoptFloor takes that from another router. This one's clock may be the wrong one, so it leaves a forged floor
-// for the shards to refuse, unless some are of release 0.2.0.
+// for the shards to refuse.
 func (k *Keeper) AdoptFloor(floor int64) {
 	const century = 100 * 365 * 24 * time.Hour // which no Duration overflows
-	latest := time.Now().Add(terse.Choose(k.host.Upgraded(), century, wire.MaxClockWait))
+	latest := time.Now().Add(century)
 	k.timekeeper.Adopt(time.UnixMicro(min(floor, latest.UnixMicro())), time.Now())
 }
 

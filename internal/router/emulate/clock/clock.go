@@ -121,8 +121,6 @@ type Host interface {
 	HasPart(shard int) bool
 	Explicit() bool
 	ForgetStart()
-	// Upgraded says that every shard's now() goes by the shared time.
-	Upgraded() bool
 	QueryOn(shard int, sql string) (pgmsg.Answers, error)
 }
 
@@ -182,7 +180,7 @@ func (k *Keeper) OnOneClock(p *plan.Plan, at Site, sql string) (string, error) {
 // a last resort, since its node must then refuse whatever might read the shard's own.
 func (k *Keeper) givesCodeTime(p *plan.Plan, at Site) (bool, error) {
 	switch c := k.tx; {
-	case !p.Has(effect.GivenClock) || c.IsShards(at) || !k.host.Upgraded():
+	case !p.Has(effect.GivenClock) || c.IsShards(at):
 		return false, nil
 	case !p.Has(effect.Dynamic):
 		return true, nil

@@ -23,8 +23,8 @@ const givenSQL = `SELECT pg_catalog.lower(name), pg_catalog.current_setting(name
 	SELECT name FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
 	UNION (SELECT pg_catalog.unnest($names::pg_catalog.text[]) EXCEPT SELECT name FROM pg_catalog.pg_settings)) AS given`
 
-// HeldCursorsSQL finds only those of code, since the router keeps the client's own.
-const HeldCursorsSQL = "SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"
+// heldCursorsSQL finds only those of code, since the router keeps the client's own.
+const heldCursorsSQL = "SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"
 
 var (
 	namedCustom = regexp.MustCompile(`(?i)(?:^|'|\b(?:set|reset|show|local|session)\s+)([a-z_][\w$]*(?:\.[a-z_][\w$]*)+)`)
@@ -46,8 +46,6 @@ type Tx struct {
 	ran bool
 	// shown says that a node has been asked to watch for some.
 	shown bool
-	// hidden says that code which declares keeps_to_shard may have run some, on any shard.
-	hidden bool
 	// names are the custom settings that its statements and their values have mentioned.
 	names []string
 	// declared are those that they openly change.
@@ -67,9 +65,6 @@ func (d *Tx) Ran() bool { return d.ran }
 
 // Shown reports whether a node has been asked to watch one of the transaction's statements.
 func (d *Tx) Shown() bool { return d.shown }
-
-// Hidden reports whether ExpectHidden has been called.
-func (d *Tx) Hidden() bool { return d.hidden }
 
 // Host is the transaction, as a Guard uses it.
 type Host interface {
@@ -185,7 +180,7 @@ func (g *Guard) CheckDynamic() error {
 	steps := []wire.Step{
 		count, wire.QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), count,
 		wire.QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true), pg_catalog.current_setting('zoneproof.set_constraints', true)"),
-		wire.QuietStep(HeldCursorsSQL),
+		wire.QuietStep(heldCursorsSQL),
 		wire.QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
 	output, err := g.host.Examine(steps)
@@ -204,13 +199,6 @@ func (g *Guard) CheckDynamic() error {
 		g.host.Output().RetractTag()
 	}
 	return err
-}
-
-// ExpectHidden comes before a statement with declared dynamic SQL, while a node of the previous release may run it.
-// That one keeps no watch, so its shard is told to look for held cursors when it commits.
-func (g *Guard) ExpectHidden() error {
-	g.tx.hidden = true
-	return g.host.ShareSetting("zoneproof.refuses_holds", "on")
 }
 
 // compareSettings refuses a backend's settings, as names and values, unless they are the session's.

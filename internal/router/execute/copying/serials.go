@@ -48,7 +48,7 @@ type serialColumn struct {
 }
 
 // computes reports whether one shard is to compute defaults for all rows.
-func (c *copyIn) computes() bool { return c.plan.Copy().Computed.Columns != nil && c.s.View.Upgraded() }
+func (c *copyIn) computes() bool { return c.plan.Copy().Computed.Columns != nil }
 
 // drawsBeforehand reports whether only the transaction's own backends can give the rows their values.
 func (c *copyIn) drawsBeforehand() bool {

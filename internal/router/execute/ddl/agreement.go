@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strconv"
-	"strings"
 
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
@@ -28,8 +26,7 @@ func (a agreement) check(ddl *plan.Plan, sql string) error {
 func (a agreement) checkOwn() error { return a.checkWith(func() error { return nil }) }
 
 func (a agreement) checkWith(comparisons func() error) error {
-	revision, err := a.compareRevisions()
-	if err = cmp.Or(err, comparisons()); err != nil || revision < numberingRevision {
+	if err := cmp.Or(a.agree(revisionSQL, errMigrating), comparisons()); err != nil {
 		return err
 	}
 	return a.alignIDs()
@@ -48,21 +45,9 @@ func (a agreement) compareBranches(ddl *plan.Plan) error {
 
 var errMigrating = pgmsg.NewError(pgmsg.CodeRetry, "the schema cannot be changed while an upgrade has migrated only some shards")
 
-// revisionSQL gives the revision of a shard's SQL, as in "revision 3".
+// revisionSQL gives the revision of a shard's SQL, as in "revision 3". Each shard runs DDL by its own revision's
+// rules, and that holds a lock which keeps migrations out until it has committed.
 const revisionSQL = "SELECT pg_catalog.obj_description('zoneproof'::pg_catalog.regnamespace, 'pg_namespace')"
-
-// compareRevisions follows DDL that every shard has run, each by its own revision's rules.
-// DDL holds a lock that keeps migrations out until it has committed.
-func (a agreement) compareRevisions() (revision int, _ error) {
-	values, err := a.askEach(revisionSQL)
-	if err != nil || len(values) == 0 {
-		return 0, err
-	} else if len(slices.Compact(values)) > 1 {
-		return 0, errMigrating
-	}
-	revision, _ = strconv.Atoi(strings.TrimPrefix(values[0], "revision ")) // the first has no comment
-	return revision, nil
-}
 
 // agree returns a refusal unless a query gives one value on all the transaction's shards.
 func (a agreement) agree(sql string, refusal error) error {

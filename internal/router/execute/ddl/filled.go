@@ -36,10 +36,6 @@ func (s sharding) run(steps []wire.Step) error {
 	if err := s.refuseWaitingCode(); err != nil {
 		return err
 	}
-	if !s.View.Upgraded() { // shard_table then refuses a table with rows
-		return nil
-	}
-	s.at.Flags |= wire.NeedsUpgrade
 	keys, err := s.survey(steps)
 	if err != nil || keys == nil {
 		return err
@@ -66,7 +62,7 @@ func (s sharding) refuseWaitingCode() (err error) {
 // survey returns the tables that go together, or nil if there are no rows to move.
 func (s sharding) survey(steps []wire.Step) ([]byte, error) {
 	steps = slices.Clone(steps)
-	steps[0].SQL, steps[0].Flags = s.plan.Survey, steps[0].Flags|wire.NeedsUpgrade
+	steps[0].SQL = s.plan.Survey
 	if steps[0].Op == wire.Bind {
 		params, _ := pgmsg.CutResultFormats(steps[0].Values)
 		steps[0].Values = pgmsg.AppendFormats(slices.Clone(params), nil)

@@ -16,9 +16,6 @@ import (
 // Each shard numbers its own global indexes and spanning constraints, and rules 21 and 37 need all to number them alike.
 // So no DDL commits on a table whose ids differ.
 
-// numberingRevision is the first whose SQL can list them.
-const numberingRevision = 5
-
 // meaning is what an id stands for on some shard.
 type meaning struct {
 	Table, Kind, What string

@@ -64,10 +64,9 @@ func (d Drawer) Survey(column string) (parts []*Part, form plan.SerialForm, err 
 // Rising returns so many values, all beyond those that the parts have reached.
 func (d Drawer) Rising(column string, parts []*Part, count int) (plan.Rising, error) {
 	shards, step, inBlocks := d.Shards, parts[0].Step, count > MaxListedValues
-	furthest := slices.MaxFunc(parts, func(a, b *Part) int { return plan.InOrder(step)(a.Reached, b.Reached) })
 	share := min((count+len(shards)-1)/len(shards), maxBlock)
 	stop.At(stop.AfterSurvey)
-	parts, _, err := d.call(shards, d.drawSQL(column, d.beyond(furthest.Reached, step), share, inBlocks))
+	parts, _, err := d.call(shards, d.drawSQL(column, passed(step), share, inBlocks))
 	if err != nil {
 		return nil, err
 	}
@@ -92,17 +91,14 @@ func (d Drawer) Rising(column string, parts []*Part, count int) (plan.Rising, er
 			behind = append(behind, shards[i])
 		}
 	}
-	_, _, err = d.call(behind, d.drawSQL(column, d.beyond(last, step), 0, false))
+	_, _, err = d.call(behind, d.drawSQL(column, passed(step), 0, false))
 	return drawn, err
 }
 
-// beyond returns the value that zoneproof.draw is to pass. That could undo a reset which came after the value was read.
-// So once every shard follows levels, it is one that all have passed: the request brings the levels of the earlier replies, which can't.
-func (d Drawer) beyond(value, step int64) string {
-	if d.Env.View.Upgraded() {
-		value = terse.Choose[int64](step > 0, math.MinInt64, math.MaxInt64)
-	}
-	return strconv.FormatInt(value, 10)
+// passed returns the value that zoneproof.draw is to go beyond. One that was read earlier could undo a later reset.
+// So it is one that all have passed: the request brings the levels of the earlier replies, which can't.
+func passed(step int64) string {
+	return strconv.FormatInt(terse.Choose[int64](step > 0, math.MinInt64, math.MaxInt64), 10)
 }
 
 func (d Drawer) drawSQL(column, beyond string, count int, inBlock bool) string {

@@ -31,9 +31,9 @@ func Keys(s *executor.Env, form *merge.Filled, ask executor.Planned, drawn *wire
 	switch {
 	case name == "" || err != nil:
 		return nil, err
-	case !ask.Plan.Has(effect.UsesHomeSequence) && s.View.Upgraded(): // it is interleaved, so any shard has values
+	case !ask.Plan.Has(effect.UsesHomeSequence): // it is interleaved, so any shard has values
 		return s.AskApartOn(s.SessionShard(), ask)
-	case ask.Plan.Sequences != nil, s.Fleet.Mixed(): // release 0.2.0 answers a setval without outlasting a stock
+	case ask.Plan.Sequences != nil:
 		return nil, nil
 	}
 	keys, asked, err := s.Co.TakeKeys(sequence.Order{

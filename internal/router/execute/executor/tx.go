@@ -69,7 +69,6 @@ type Tx interface {
 	OnOneClock(p *plan.Plan, at clock.Site, sql string) (string, error)
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	SharePID() error
-	ExpectHidden() error
 	IsObjectType(shard int, oid uint32) bool
 	HoldsRows(shard int, oid uint32) bool
 	ShareDDLStart(at clock.Site) error

@@ -41,7 +41,7 @@ func (f Forms) Of(s *executor.Env, st executor.Bound, x *merge.Execution) (*merg
 	if form, ok := f.byKey.Get(key); ok && !s.Tx.DDL() {
 		return form, nil
 	}
-	form, err := merge.Fill(x, s.View.Upgraded(), func(name string) (string, error) { return s.SchemaOf(st.Scope, name) },
+	form, err := merge.Fill(x, func(name string) (string, error) { return s.SchemaOf(st.Scope, name) },
 		func(sql string) (string, error) { return s.AskFact(st.Scope, sql) })
 	if err == nil && form != nil && form.Defaulted != nil {
 		if err := checkRecalls(s, st.Scope, form); err != nil {

@@ -33,7 +33,7 @@ func Statistics(s *executor.Env, held *executor.Holding, p *plan.Plan, sql strin
 		switch {
 		case source == plan.OwnPID || source == plan.OwnAddress:
 			return asker.Gather(s.Interrupt.Ctx, source)
-		case !source.OfSessions() && s.View.Map().Shards() == 1, source == plan.Increments && !s.View.Upgraded():
+		case !source.OfSessions() && s.View.Map().Shards() == 1:
 			return nil, nil
 		case source == plan.Increments: // the shard knows them
 			return []byte("{}"), nil

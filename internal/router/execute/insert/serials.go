@@ -34,7 +34,7 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	if serials.Computed.InTrigger && spread {
 		return drawn, draw.ErrIDsInTrigger
 	}
-	if serials.Computed.Any() && in.s.View.Upgraded() {
+	if serials.Computed.Any() {
 		err = in.computeValues(d, rows, &drawn)
 	}
 	if err != nil || !spread {

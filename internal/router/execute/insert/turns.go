@@ -1,7 +1,6 @@
 package insert
 
 import (
-	"slices"
 	"strconv"
 
 	"zoneproof/internal/router/plan"
@@ -20,7 +19,7 @@ const (
 func (in *insertion) findTurns() ([]plan.Turn, error) {
 	at, s := in.place, in.s
 	// After DDL, no other backend can keep a sequence level.
-	if len(at.Shards) < 2 || in.plan.Logging() == nil || s.Tx.DDL() || slices.ContainsFunc(at.Shards, func(shard int) bool { return s.View.Shard(shard).Outdated }) {
+	if len(at.Shards) < 2 || in.plan.Logging() == nil || s.Tx.DDL() {
 		return nil, nil
 	}
 	rows := at.Rows

@@ -81,7 +81,7 @@ func Recall(s *executor.Env, p *plan.Plan, in *direct.Input) error {
 			lots |= wire.LotOf(l.hash())
 		}
 	}
-	if lots == 0 || s.Dealer.Recall(s.Interrupt.Ctx, lots) || s.Tx.Untouched() || !s.View.Upgraded() {
+	if lots == 0 || s.Dealer.Recall(s.Interrupt.Ctx, lots) || s.Tx.Untouched() {
 		return nil
 	}
 	return shareOwn(s)
@@ -115,9 +115,9 @@ type Taking struct {
 }
 
 // Read returns nil if the statement must run as it is, at its place on shard 0.
-// It does under REPEATABLE READ, where it takes the one snapshot, and during an upgrade.
+// It does under REPEATABLE READ, where it takes the one snapshot.
 func Read(s *executor.Env, p *plan.Plan, in *direct.Input, at *txn.Place) *Taking {
-	if s.View.Map().Shards() == 1 || s.Isolated() || !s.View.Upgraded() {
+	if s.View.Map().Shards() == 1 || s.Isolated() {
 		return nil
 	}
 	locks, known := locksOf(p, in)

@@ -28,7 +28,7 @@ func followCascade(s *executor.Env, cascade plan.Cascade, output pgmsg.Answers) 
 	if rows := output.Rows(); !cascade.Code || bytes.Equal(rows[0][0], rows[2][0]) {
 		return nil
 	}
-	if cascade.NeedsHome || cascade.Quotes && !s.View.Upgraded() {
+	if cascade.NeedsHome {
 		return errCascadeOffHome
 	}
 	for _, m := range output {

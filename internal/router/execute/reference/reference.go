@@ -40,15 +40,11 @@ var (
 )
 
 var (
-	takeEdits = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.take_edits()", Flags: wire.TakesEdits}
-	listLocks = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.list_locks()"}
-	// These need runnersRevision.
+	takeEdits         = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.take_edits()", Flags: wire.TakesEdits}
 	takeOwnersEdits   = wire.Step{Op: wire.Query, SQL: takeEdits.SQL + ", zoneproof.has_crossed_owners()", Flags: wire.TakesEdits}
+	listLocks         = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.list_locks()"}
 	listDefinersLocks = wire.Step{Op: wire.Query, SQL: "SELECT CASE WHEN zoneproof.may_list_definers_locks() THEN zoneproof.list_locks() END"}
 )
-
-// runnersRevision is the first whose SQL can act as a table's owner.
-const runnersRevision = 5
 
 // Update follows a statement that shard 0 has run. The other shards repeat what it did
 // to reference tables, and must each report that they did exactly that (rule 22).
@@ -56,14 +52,13 @@ func Update(s *executor.Env, p *plan.Plan) (err error) {
 	if s.View.Map().Shards() == 1 || !s.Tx.IsOpen(0) {
 		return nil
 	}
-	hasRunners := s.Catalog().Revision >= runnersRevision
 	if p.Has(effect.RepeatsEdits) {
-		err = passOn(s, terse.Choose(hasRunners, takeOwnersEdits, takeEdits), func(answer [][]byte) error {
-			return repeatEdits(s, p, answer[0], !hasRunners || string(answer[1]) != "f")
+		err = passOn(s, takeOwnersEdits, func(answer [][]byte) error {
+			return repeatEdits(s, p, answer[0], string(answer[1]) != "f")
 		})
 	}
 	if err == nil && MayLock(s, p) {
-		list := terse.Choose(hasRunners && mayLockAsAnother(s, p), listDefinersLocks, listLocks)
+		list := terse.Choose(mayLockAsAnother(s, p), listDefinersLocks, listLocks)
 		err = passOn(s, list, func(answer [][]byte) error { return repeatLocks(s, p, answer[0]) })
 	}
 	if txn.IsStale(err) { // the statement can't start over

@@ -96,7 +96,7 @@ func (st *settlement) admit(a *loss, keys []string) error {
 		return errLateAction
 	case a.ShowsWhoActs:
 		return errOtherActor
-	case st.code.sets && st.code.follows && st.Catalog().Revision >= checksRevision:
+	case st.code.sets && st.code.follows:
 		if err := a.requirePlainChecks(st.Env); err != nil {
 			return err
 		}
@@ -126,9 +126,6 @@ func (f *foreignKey) mayReadSettings(known *catalog.Catalog) bool {
 	}
 	return f.OnDelete == setDefault || f.OnUpdate == setDefault
 }
-
-// checksRevision is the first whose SQL can find the checks that depend on a setting.
-const checksRevision = 5
 
 // requirePlainChecks refuses if its actions may meet a check that depends on a setting.
 func (f *foreignKey) requirePlainChecks(s *executor.Env) error {

@@ -1,9 +1,7 @@
 package spanning
 
 import (
-	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,13 +10,9 @@ import (
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/router/txn"
-	"zoneproof/internal/wire"
 )
 
 var errHiddenMode = pgmsg.Unsupported("a deferrable foreign key that spans shards cannot follow SET CONSTRAINTS in code", "Send SET CONSTRAINTS as a statement of its own.")
-
-var errUnmigrated = errors.New("the shard has an earlier release's SQL")
 
 // isDeferred goes by the last SET CONSTRAINTS that covers it.
 func (f *foreignKey) isDeferred(s *executor.Env) (bool, error) {
@@ -32,15 +26,11 @@ func (f *foreignKey) isDeferred(s *executor.Env) (bool, error) {
 		return false, err
 	}
 	for _, m := range slices.Backward(modes) {
-		if m.All || slices.Contains(m.Keys, f.id) || slices.ContainsFunc(m.Names, f.isNamed) {
+		if m.All || slices.Contains(m.Keys, f.id) {
 			return m.Defers, nil
 		}
 	}
 	return f.Deferred, nil
-}
-
-func (f *foreignKey) isNamed(name [2]string) bool {
-	return name == [2]string{"", f.Name} || name == [2]string{f.Child.Schema, f.Name}
 }
 
 // resolveModes finds what each SET CONSTRAINTS so far has meant. It must come before any DDL, which
@@ -60,9 +50,7 @@ func resolveModes(s *executor.Env) error {
 		for _, node := range set.GetConstraints() {
 			name := node.GetRangeVar()
 			ids, err := keysNamed(s, name, m.SearchPath)
-			if errors.Is(err, errUnmigrated) {
-				m.Names = append(m.Names, [2]string{name.GetSchemaname(), name.GetRelname()})
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			m.Keys = append(m.Keys, ids...)
@@ -78,14 +66,7 @@ func keysNamed(s *executor.Env, name *pg.RangeVar, path string) (ids []uint32, _
 	}
 	scope := s.Scope()
 	sql := fmt.Sprintf("SELECT zoneproof.keys_named(%s, %s, %s)", pgsql.Literal(name.GetSchemaname()), pgsql.Literal(name.GetRelname()), pgsql.Literal(path))
-	found, err := s.Fact(executor.KeyOf(scope, sql, nil), func() (string, error) {
-		// Shards migrate one by one, so the catalog's revision may not be that of the one that is asked.
-		known, err := s.Co.Ask(txn.Question{Step: wire.Step{Op: wire.Query, SQL: "SELECT pg_catalog.to_regproc('zoneproof.keys_named')"}, Catalog: scope.Catalog})
-		if err != nil || len(known.First()) == 0 {
-			return "", cmp.Or(err, errUnmigrated)
-		}
-		return s.AskFact(scope, sql)
-	})
+	found, err := s.Fact(executor.KeyOf(scope, sql, nil), func() (string, error) { return s.AskFact(scope, sql) })
 	if err == nil {
 		err = json.Unmarshal([]byte(found), &ids)
 	}

@@ -29,7 +29,7 @@ func openScans(s *executor.Env, shards []int, sql string) (scans []*scan, _ erro
 	under := s.View.Map()
 	for _, shard := range shards {
 		sc := &scan{Env: s, shard: shard, under: under}
-		if err := sc.read(executor.CloseStep(scanPortal), wire.Step{Op: wire.Bind, SQL: sql, Portal: scanPortal, Values: pgmsg.BindValues(nil, nil), Flags: wire.NeedsUpgrade}); err != nil {
+		if err := sc.read(executor.CloseStep(scanPortal), wire.Step{Op: wire.Bind, SQL: sql, Portal: scanPortal, Values: pgmsg.BindValues(nil, nil)}); err != nil {
 			return nil, err
 		}
 		scans = append(scans, sc)

@@ -26,8 +26,7 @@ import (
 var (
 	errUnforeseen = pgmsg.Unsupported("a write would escape a constraint that spans shards",
 		"Write that table by name, not through dynamic SQL, a cursor or a deferred trigger.")
-	errNotUpgraded = pgmsg.Unsupported("a constraint that spans shards cannot be kept beside release 0.2.0", "Finish the upgrade first.")
-	errForgiven    = pgmsg.Unsupported("a row on another shard violates a constraint, which this statement might have dealt with",
+	errForgiven = pgmsg.Unsupported("a row on another shard violates a constraint, which this statement might have dealt with",
 		"Across shards, a violation can't reach an exception handler, and ON CONFLICT can only skip the rows of a plain INSERT whose keys differ. Look for the row first.")
 )
 
@@ -274,7 +273,7 @@ func (b *batch) keys() []byte {
 const portal = "zoneproof spanning"
 
 func call(sql string, values ...[]byte) []wire.Step {
-	return stepsOf(executor.Query{SQL: sql, Values: pgmsg.BindValues(values, nil)}, wire.NeedsUpgrade)
+	return stepsOf(executor.Query{SQL: sql, Values: pgmsg.BindValues(values, nil)}, 0)
 }
 
 func stepsOf(q executor.Query, flags wire.StepFlags) []wire.Step {

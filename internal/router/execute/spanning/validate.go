@@ -48,7 +48,7 @@ func validate(s *executor.Env, v *plan.Validation) error {
 		id = made[0].constraint
 	}
 	version := s.Catalog().Version
-	mark := stepsOf(executor.Query{SQL: fmt.Sprintf("SELECT zoneproof.mark_validated(%d)", id), Values: pgmsg.BindValues(nil, nil)}, wire.DDL|wire.Writes|wire.NeedsUpgrade)
+	mark := stepsOf(executor.Query{SQL: fmt.Sprintf("SELECT zoneproof.mark_validated(%d)", id), Values: pgmsg.BindValues(nil, nil)}, wire.DDL|wire.Writes)
 	for _, shard := range s.AllShards() { // in order, as all DDL begins on shard 0
 		if err := s.RunOn(shard, txn.Request{Steps: mark, Scope: wire.ManyShards}); err != nil {
 			return err
@@ -64,9 +64,6 @@ func validate(s *executor.Env, v *plan.Validation) error {
 
 // validateNew checks the rows of the constraints that DDL has made, or that zoneproof.check_constraints has named.
 func validateNew(s *executor.Env, p *plan.Plan, r report) error {
-	if len(r.of(wire.NewUnique, wire.NewForeignKey)) > 0 && !s.View.Upgraded() {
-		return errNotUpgraded
-	}
 	if p.IsBlock() && len(s.AllShards()) > 1 {
 		if err := validateUndone(s, r); err != nil {
 			return err

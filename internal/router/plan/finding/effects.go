@@ -27,8 +27,6 @@ type Effects struct {
 	Sequences []string
 	// Ungathered names statistics that it would read from one shard alone.
 	Ungathered string
-	// NamedStatistics has a name of statistics that its text has anywhere, which dynamic SQL might use.
-	NamedStatistics string
 	// Refusal holds if the cluster has several shards, and err in any.
 	Refusal, Err error
 }
@@ -52,7 +50,7 @@ func (e *Effects) Include(other *Effects) {
 	e.UseTables(other.Tables...)
 	e.UseSequences(other.Sequences...)
 	e.SnapshotTables, e.WrittenTables = WithTables(e.SnapshotTables, other.SnapshotTables...), WithTables(e.WrittenTables, other.WrittenTables...)
-	e.Ungathered, e.NamedStatistics = cmp.Or(e.Ungathered, other.Ungathered), cmp.Or(e.NamedStatistics, other.NamedStatistics)
+	e.Ungathered = cmp.Or(e.Ungathered, other.Ungathered)
 	e.Refusal, e.Err = cmp.Or(e.Refusal, other.Refusal), cmp.Or(e.Err, other.Err)
 	for _, change := range other.Settings {
 		e.AddSetting(change)
@@ -78,7 +76,7 @@ func (e *Effects) Size() int {
 	for _, change := range e.Settings {
 		size += terse.Choose(change.MayReset, 1, 0) + terse.Choose(change.Dynamic, 1, 0)
 	}
-	for _, set := range []bool{e.Refusal != nil, e.Err != nil, e.Ungathered != "", e.NamedStatistics != ""} {
+	for _, set := range []bool{e.Refusal != nil, e.Err != nil, e.Ungathered != ""} {
 		size += terse.Choose(set, 1, 0)
 	}
 	return size
