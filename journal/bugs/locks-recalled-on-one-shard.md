@@ -10,4 +10,4 @@
 and `take_back_locks` tells shard 0 so. Each gives the text of the next. The last needs a receipt, which holds for one shard and one deal. So a call that is left out, repeated or mistyped gives shard 0 nothing.
 The receipt is a checksum and no secret, since shards share none. It stops a mistake, but not an owner who sets out to forge one while 0.2.0 runs.
 
-**Test.** `TestARecallOnShard0AloneLeavesOneGranter`. The calls were also run by hand through a router of 0.2.0, after such a rollback.
+**Since.** These functions and their test went with rollbacks to 0.2.0. The calls were also run by hand through a router of 0.2.0, after such a rollback.

@@ -1,4 +1,4 @@
-# A rollback to 0.2.0 can outrun the recall of advisory locks (narrowed)
+# A rollback to 0.2.0 can outrun the recall of advisory locks
 
 **Found by** the full test run, in which `TestThePreviousReleaseUpgradesUnderASale/0.2.0` failed once and had passed many times. Release 0.3.0 has the same code.
 
@@ -6,8 +6,4 @@
 
 **Likely cause,** from reading, since the run kept no logs. Routers [recall all locks](../decisions/spreading-advisory-locks.md) when they see a node of 0.2.0, but looked only every 500 ms. Once such a node leads, its shard can give up none.
 
-**Fix.** They look every 40 ms, which takes no message.
-
-**Still open.** An old node can still lead first, as when no new router has reached it yet. Switch that shard over to an upgraded zone, or make the calls that the error's hint names. That has no test.
-
-**Test.** `TestLocksAreRecalledAsSoonAsThePreviousReleaseIsSeen`.
+**Fix.** Release 0.3.1 looked every 40 ms, which narrowed it. Later releases [run beside no node of 0.2.0](../decisions/mixed-releases.md#only-the-previous-release), so it can't happen.

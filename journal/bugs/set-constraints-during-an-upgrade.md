@@ -10,4 +10,4 @@
 
 **Cost.** Until then, each such transaction takes one more query for each name, and the earlier bug remains.
 
-**Test.** `TestConstraintsAreNamedBeforeShardsMigrate`, which hides the function.
+**Since.** Every shard that a router can reach now has the function, so that question and its test are gone.

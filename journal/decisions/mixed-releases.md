@@ -50,3 +50,20 @@ the version therefore stays. [Formats](../../docs/formats.md) lists the formats,
 | `zoneproof.lock_grants`, `lock_recalls` and `last_deal`; the call `DealLocks`; `OldRouter` in a node's status | They [spread advisory locks](spreading-advisory-locks.md). Shard 0's built-ins heed them under any release. |
 | `zoneproof.last_move`, which holds JSON; the call `Move`; `Moving` in a node's status; a fifth field in a prepared transaction's name, for a step's slice | They [move rows](steps.md). No move starts while release 0.2.0 runs. |
 | `zoneproof.holdings`, `tenures`, `tenure_bound` and `map_doubts`; the calls `LearnMap`, `ReadMap`, `AdoptMap` and `ListGiven`; `Tenure` and `Shards` in a call; `release` of a host's image; `DoubtsMap` in a node's status | They keep the [map of owners](map-of-owners.md). Release 0.2.0 ignores them, and refuses the calls. |
+
+## Only the previous release
+
+Release 0.3.1 ran beside both 0.3.0 and 0.2.0. That took three versions of the queries' protocol, and a test of the peer's version in 47 files,
+most with a weaker path behind it. Several late bugs were in those paths alone. Since 0.4.0 a release runs beside only the one before it. Readers of
+stored data stay, so a stopped cluster of any release still starts.
+
+The old control plane runs an upgrade, so only the new nodes can refuse one that skips a release:
+
+| Option | Verdict |
+|---|---|
+| Just drop the old protocols | The heartbeats of 0.3.0 are those of 0.3.1. A new node would join the election, could win, and no router could reach it. |
+| A new replica declines to migrate the shard | Kept as a second line. Alone it has the same gap, and the node has by then written to its folder. |
+| A new version of heartbeats | Release 0.3.1 must go on being heard, and no field tells it from 0.3.0. |
+| **A node shakes hands with its peers before it opens its folder** | Chosen. A peer that knows no version of the queries is older. The node exits, and the upgrade halts by its usual rule. A silent peer delays a start by 500 ms. |
+
+Three fields are always sent, since 0.3.1 takes a peer without them for an older one: `HoldsRows`, `KeepsEras` and `Yields`. An upgrade's record keeps `moved` likewise.
