@@ -64,7 +64,7 @@ func (c *cluster) status() (status dev.Status) {
 
 func (c *cluster) shards() (found [shards]dev.Shard) {
 	for _, p := range c.status().Processes {
-		if p.Seat != nil {
+		if p.Seat != nil && p.Shard < shards {
 			found[p.Shard] = append(found[p.Shard], p)
 		}
 	}
@@ -76,9 +76,12 @@ func (c *cluster) operate(args ...string) string {
 }
 
 // up stays attached, so that the cluster ends even if the test is killed.
-func (c *cluster) up() {
+func (c *cluster) up(flags ...string) {
 	cores.Take(c.t, devtest.Cores(dev.Options{Shards: shards, Services: true}))
-	cmd := exec.Command(c.binary, "dev", "up", "--dir", c.dir, "--shards", fmt.Sprint(shards), "--routers", fmt.Sprint(routers), "--direct", "--drills", "0")
+	if flags == nil {
+		flags = []string{"--shards", fmt.Sprint(shards)}
+	}
+	cmd := exec.Command(c.binary, append([]string{"dev", "up", "--dir", c.dir, "--routers", fmt.Sprint(routers), "--direct", "--drills", "0"}, flags...)...)
 	cmd.Stderr, cmd.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	urls, err := cmd.StdoutPipe()
 	require.NoError(c.t, err)
@@ -125,11 +128,7 @@ func (c *cluster) insist(statement string) {
 // write leaves a second timeline and a second version of the topology, besides the script's data.
 func (c *cluster) write(script string) contents {
 	c.up()
-	statements, err := os.ReadFile(script)
-	require.NoError(c.t, err)
-	for statement := range strings.Lines(string(statements)) {
-		c.insist(statement)
-	}
+	c.runScript(script)
 	c.operate("drills", "pause")
 	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "0")
 	c.query("UPDATE seats SET price = 101")
@@ -139,12 +138,25 @@ func (c *cluster) write(script string) contents {
 	return written
 }
 
-func (c *cluster) read() (found contents) {
-	found.rows = map[string][]string{}
-	for _, table := range c.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public'") {
-		found.rows[table] = c.query(fmt.Sprintf("SELECT t::text FROM %s t ORDER BY 1", table))
-		require.NotEmpty(c.t, found.rows[table], table)
+func (c *cluster) runScript(script string) {
+	statements, err := os.ReadFile(script)
+	require.NoError(c.t, err)
+	for statement := range strings.Lines(string(statements)) {
+		c.insist(statement)
 	}
+}
+
+func (c *cluster) rows() map[string][]string {
+	rows := map[string][]string{}
+	for _, table := range c.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public'") {
+		rows[table] = c.query(fmt.Sprintf("SELECT t::text FROM %s t ORDER BY 1", table))
+		require.NotEmpty(c.t, rows[table], table)
+	}
+	return rows
+}
+
+func (c *cluster) read() (found contents) {
+	found.rows = c.rows()
 	var control struct{ Topology map[string]any }
 	require.NoError(c.t, json.Unmarshal([]byte(c.operate("control", "status", "--json")), &control))
 	require.NotEmpty(c.t, control.Topology)
@@ -182,7 +194,11 @@ func (c *cluster) requireHolds(before contents) {
 	for shard := range shards {
 		assert.Greater(c.t, after.epochs[shard], before.epochs[shard], "shard %d's epoch", shard)
 	}
-	// A row is found by its key only if that still hashes to the shard that has it.
+	c.requireKeysFindRows()
+}
+
+// requireKeysFindRows holds only if each key still leads to the shard that has its row.
+func (c *cluster) requireKeysFindRows() {
 	for table, key := range map[string]string{"seats": "event_id", "buyers": "name", "carts": "id"} {
 		for _, value := range c.query(fmt.Sprintf("SELECT %s FROM %s", key, table)) {
 			assert.Len(c.t, c.query(fmt.Sprintf("SELECT 1 FROM %s WHERE %s = $1", table, key), value), 1, "%s %s", table, value)
@@ -206,6 +222,10 @@ func (c *cluster) requireCarriesOn(r release, before contents) {
 		c.requireLetters()
 	} else {
 		c.requireIndexAndCopiesCarryOn()
+	}
+
+	if r.revision >= 5 {
+		c.requireRulesHold()
 	}
 
 	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "1")
@@ -236,4 +256,22 @@ func (c *cluster) requireIndexAndCopiesCarryOn() {
 	c.query("DELETE FROM towns WHERE id = 3")
 	require.Equal(c.t, []string{"1"}, c.query("SELECT count(*) FROM orders WHERE buyer = 7"))
 	require.Equal(c.t, []string{"4"}, c.query("SELECT count(*) FROM towns, zoneproof.shards()"))
+}
+
+// requireRulesHold uses the constraints that span shards, another role's tables and the audit trigger that a release made.
+func (c *cluster) requireRulesHold() {
+	for sql, state := range map[string]string{
+		"INSERT INTO passes SELECT n, 'code 1', NULL FROM generate_series(31, 31) n": "23505",
+		"INSERT INTO passes VALUES (32, 'new', 99)":                                  "23503",
+		"DELETE FROM gates":             "23503",
+		"INSERT INTO tiers VALUES (-1)": "23514",
+	} {
+		_, err := c.conn.Exec(c.t.Context(), sql)
+		require.Equal(c.t, state, pgsql.State(err), sql)
+	}
+	c.query("INSERT INTO tiers VALUES (2)")
+	require.Equal(c.t, []string{"2"}, c.query("SELECT DISTINCT count(*) FROM tiers, zoneproof.shards() s GROUP BY s"))
+	c.query("INSERT INTO scans SELECT generate_series(21, 30)")
+	require.Equal(c.t, c.query("SELECT k FROM scans ORDER BY k"), c.query("SELECT k FROM scan_log ORDER BY id"))
+	require.Equal(c.t, []string{"6"}, c.query("SELECT net(gross => 7)"))
 }

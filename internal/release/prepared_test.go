@@ -1,6 +1,7 @@
 package release
 
 import (
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,8 +69,7 @@ func TestANodeDoesNotStartBesideAnOlderRelease(t *testing.T) {
 	list := func() string { return run(t, "find", node.DataDir, "-type", "f", "-printf", `%p %s %T@\n`) }
 	before := list()
 	u.install(devtest.Binary(t))
-	u.dev("start", node.Name)
-	u.await(func(found [shards]dev.Shard) bool { return found[0][0].Exit != "" })
+	require.Error(t, exec.CommandContext(t.Context(), older, "dev", "start", node.Name, "--dir", u.dir).Run())
 	require.Contains(t, dev.LogTail(node.Log, 5), link.ErrTooOld.Error())
 	require.Equal(t, before, list())
 	u.install(older)
