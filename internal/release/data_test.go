@@ -261,10 +261,10 @@ func (c *cluster) requireIndexAndCopiesCarryOn() {
 // requireRulesHold uses the constraints that span shards, another role's tables and the audit trigger that a release made.
 func (c *cluster) requireRulesHold() {
 	for sql, state := range map[string]string{
-		"INSERT INTO passes SELECT n, 'code 1', NULL FROM generate_series(31, 31) n": "23505",
-		"INSERT INTO passes VALUES (32, 'new', 99)":                                  "23503",
-		"DELETE FROM gates":             "23503",
-		"INSERT INTO tiers VALUES (-1)": "23514",
+		"INSERT INTO passes VALUES (31, 'code 1', NULL)": "23505",
+		"INSERT INTO passes VALUES (32, 'new', 99)":      "23503",
+		"DELETE FROM gates":                              "23503",
+		"INSERT INTO tiers VALUES (-1)":                  "23514",
 	} {
 		_, err := c.conn.Exec(c.t.Context(), sql)
 		require.Equal(c.t, state, pgsql.State(err), sql)

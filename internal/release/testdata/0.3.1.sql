@@ -40,7 +40,7 @@ SELECT zoneproof.shard_table('passes', 'k');
 ALTER TABLE passes ADD FOREIGN KEY (gate) REFERENCES gates;
 INSERT INTO gates SELECT n, 21 - n FROM generate_series(1, 20) n;
 INSERT INTO passes SELECT n, 'code ' || n, n FROM generate_series(1, 20) n;
-CREATE UNIQUE INDEX CONCURRENTLY ON passes (code);
+CREATE UNIQUE INDEX ON passes (code);
 CREATE ROLE tenant;
 GRANT tenant TO CURRENT_USER;
 GRANT USAGE, CREATE ON SCHEMA public TO tenant;
