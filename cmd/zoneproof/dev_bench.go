@@ -48,7 +48,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of one measurement")
 	flags.IntVar(&config.Repeats, "repeats", config.Repeats, "runs of each experiment on each side")
 	flags.IntVar(&config.Faults, "faults", config.Faults, "faults in each run of the losses")
-	// This is off since it breaks connections (journal/decisions/stalls.md). Turn it on to compare, or to time release 0.2.0.
+	// This is off since it breaks connections (journal/decisions/stalls.md). Turn it on to compare.
 	flags.BoolVar(&config.HAProxy, "haproxy", false, "sell through HAProxy in the losses, in place of zoneproof door")
 	// This shows where a stall's time goes (journal/decisions/stalls.md). It is off since its looks take a little CPU.
 	flags.StringVar(&config.Trace, "trace", "", "leave the history, logs, CPU and waits of each run of the losses in this `folder`")

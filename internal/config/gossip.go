@@ -34,7 +34,7 @@ type Stamp struct {
 // greeting is the first stamp of an exchange.
 type greeting struct {
 	Stamp
-	// TakesDifferences is false for release 0.2.0.
+	// TakesDifferences is always set. The previous release sends a whole topology to a peer without it.
 	TakesDifferences bool `json:"takes_differences,omitempty"`
 }
 

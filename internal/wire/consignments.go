@@ -11,7 +11,7 @@ type Consignment struct {
 	Version int64
 }
 
-// These are about consignments. Their answers pass the gate, and releases before 0.3.1 refuse them.
+// These are about consignments. Their answers pass the gate.
 const (
 	ListConsignments    MoveOp = iota + 16 // answer the shard's Consignments
 	ReadPiece                              // answer the Data of one Piece of a Consignment

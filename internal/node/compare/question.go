@@ -12,7 +12,7 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// Purpose is that of a connection which carries questions and answers in turn. Earlier releases refuse it.
+// Purpose is that of a connection which carries questions and answers in turn.
 const Purpose link.Purpose = "zoneproof-comparison/1"
 
 const (

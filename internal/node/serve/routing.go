@@ -155,7 +155,6 @@ func (s *Server) answerRouted(d *duty.Duty, call *wire.Call, answer func() (wire
 	if endOf(d) == nil || !s.migrated(d) {
 		return wire.Answer{}, duty.ErrEnded
 	}
-	// Release 0.2.0 reads only the Error.
 	r, misrouted := call.Routing(), wire.Answer{Misrouted: true, Error: "the shard's entries have moved"}
 	before := s.tenures.Known(d)
 	var err error

@@ -8,7 +8,7 @@ import (
 // The output of xml drops its declaration, that of tsquery parentheses, and that of seg digits. No binary form serves
 // for all their values either. So a step that passes such a value on gives a text that reads back exactly.
 
-// inexactSQL tests whether the type t holds one of those. The nodes of an earlier release lack zoneproof.prints_inexactly.
+// inexactSQL tests whether the type t holds one of those.
 const inexactSQL = `EXISTS (WITH RECURSIVE held (type) AS (
 	SELECT t.oid
 	UNION SELECT pg_catalog.unnest(ARRAY(

@@ -11,7 +11,7 @@ import (
 )
 
 // noteClass takes a call of a built-in that nothing is gathered for. A shard would refuse most
-// of those that this does, but not one that gives a set or a record, nor under a node of release 0.2.0.
+// of those that this does, but not one that gives a set or a record.
 func (u *statisticsUses) noteClass(name string) {
 	switch builtin.ClassOf(name) {
 	case builtin.Given:

@@ -41,7 +41,7 @@ var (
 
 // noteMadeTime follows the walk of an expression's parts.
 func (a *analysis) noteMadeTime(n *confine.Namespace, message proto.Message) {
-	if !a.Names.WrapsClock { // a node of release 0.2.0 tells no types, so every cast would count
+	if !a.Names.WrapsClock { // such a catalog tells no types, so every cast would count
 		return
 	}
 	made := false

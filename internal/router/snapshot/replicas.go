@@ -39,7 +39,7 @@ func (h Horizon) Covers(round Round) bool {
 	return age <= calmOf(round)/5*4                         // clocks may differ in rate by that much
 }
 
-// calmOf returns the least. A node of an earlier release gives none.
+// calmOf returns the least.
 func calmOf(round Round) time.Duration {
 	calm := time.Duration(math.MaxInt64)
 	for _, s := range round.Standings() {

@@ -183,7 +183,7 @@ BEGIN
     EXECUTE format('LOCK %s', "table");
     IF zoneproof.has_rows("table") AND NOT zoneproof.repeats_lost_ddl() THEN
         PERFORM zoneproof.refuse(format('%s is not empty', "table"),
-            'Only a router can move its rows, once the upgrade from release 0.2.0 is finished.');
+            'Only a router can move its rows.');
     END IF;
     PERFORM zoneproof.repair_tables();
 END $$;

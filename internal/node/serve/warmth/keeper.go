@@ -69,7 +69,7 @@ func (k *Keeper) Learn(r Repertoire) (news bool) {
 	return k.latest > latest || k.Wanted() > wanted+wanted/4
 }
 
-// AskPrimary is a replica's way to Learn. A primary of release 0.2.0 refuses.
+// AskPrimary is a replica's way to Learn.
 func (k *Keeper) AskPrimary(ctx context.Context, dial func(context.Context, link.Purpose) (net.Conn, error)) {
 	if time.Now().Before(k.askAt) {
 		return

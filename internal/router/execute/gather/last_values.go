@@ -14,8 +14,7 @@ import (
 const lastValuesSQL = `SELECT zoneproof.relation_key(c.oid), pg_catalog.pg_sequence_last_value(c.oid)
 	FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE (n.nspname, c.relname) IN `
 
-// lastValues gathers each shard's last value of the interleaved sequences. It asks in SQL,
-// and not for statistics, so that dumps go on working while some primary runs 0.1.0.
+// lastValues gathers each shard's last value of the interleaved sequences.
 func lastValues(s *executor.Env) ([]byte, error) {
 	var names []string
 	for _, r := range s.Catalog().Relations {
