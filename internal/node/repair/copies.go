@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,19 @@ const worthALink = 32 << 20
 func Yield(bytes int) {
 	const perByte = 10 * time.Nanosecond
 	time.Sleep(cpu.Linger(time.Duration(bytes) * perByte))
+}
+
+// YieldFor is Yield for bytes that a peer takes, unless writes wait for that peer.
+func (s *Site) YieldFor(taker election.Seat, bytes int) {
+	if !look(s, func(v View) bool { return s.writesWaitFor(v, taker) }) {
+		Yield(bytes)
+	}
+}
+
+// writesWaitFor says that this seat leads, and has no fresh replica but perhaps the given one.
+func (s *Site) writesWaitFor(v View, peer election.Seat) bool {
+	task, third := v.Task(), v.Peer(election.Seats-s.Self-peer)
+	return task.Kind == election.Lead && (!third.Present || third.FreshIn != task.Epoch)
 }
 
 // AwaitTurn comes before a Copy task's work. A small copy doesn't wait, nor does one without which the shard takes no writes.
@@ -103,6 +117,7 @@ func (s *Site) ServePages(ctx context.Context, conn net.Conn, name string) error
 	if err := s.Seat.CheckPeer(name); err != nil {
 		return err
 	}
+	taker := election.Seat(slices.Index(s.Names[:], name))
 	return copier.Serve(conn, s.Postgres.Data, func(asked copier.Opening) (func(int) error, error) {
 		// The task ends before anything rewinds or replaces the data.
 		task := look(s, View.Task)
@@ -111,7 +126,7 @@ func (s *Site) ServePages(ctx context.Context, conn net.Conn, name string) error
 				(task.Kind == election.Lead || task.Kind == election.Follow && s.Health.Trouble() == nil && s.Health.Scrubbed())
 		}
 		stillFit := func(bytes int) error {
-			if Yield(bytes); !look(s, isFit) {
+			if s.YieldFor(taker, bytes); !look(s, isFit) {
 				return fmt.Errorf("this seat has no sound data of epoch %d", asked.Epoch)
 			}
 			return nil

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/election"
 )
 
 func TestQueueAdmitsAFewAtATime(t *testing.T) {
@@ -23,6 +25,29 @@ func TestQueueAdmitsAFewAtATime(t *testing.T) {
 	require.Nil(t, enter())
 	leave()
 	require.NotNil(t, enter())
+}
+
+// shardView is what seat 0 knows.
+type shardView struct {
+	View
+	task  election.Task
+	peers [election.Seats]Peer
+}
+
+func (v shardView) Task() election.Task          { return v.task }
+func (v shardView) Peer(seat election.Seat) Peer { return v.peers[seat] }
+
+func TestOnlyACopyThatNoWriteWaitsForIsPaced(t *testing.T) {
+	const taker, epoch = 1, 5
+	isPaced := func(kind election.TaskKind, third Peer) bool {
+		view := shardView{task: election.Task{Kind: kind, Epoch: epoch}, peers: [...]Peer{{}, {Present: true}, third}}
+		return !new(Site).writesWaitFor(view, taker)
+	}
+	require.True(t, isPaced(election.Lead, Peer{Present: true, FreshIn: epoch}))
+	require.True(t, isPaced(election.Follow, Peer{Present: true, Leads: true}), "the giver acknowledges")
+	require.False(t, isPaced(election.Lead, Peer{FreshIn: epoch}), "the other replica is gone")
+	require.False(t, isPaced(election.Lead, Peer{Present: true}), "it copies too")
+	require.False(t, isPaced(election.Lead, Peer{Present: true, FreshIn: epoch - 1}))
 }
 
 func TestProgressGoesByTheRecentPace(t *testing.T) {

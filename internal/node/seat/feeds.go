@@ -12,7 +12,6 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/node/relay"
-	"zoneproof/internal/node/repair"
 	"zoneproof/internal/node/seat/readings"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
@@ -104,9 +103,9 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 		f.incarnation, f.done, misreads = asked.Incarnation, feeding.Done(), &p.misreads
 		f.Check = func(end wal.LSN) (wal.LSN, error) { return s.checkWAL(p, end) }
 		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
-		yield = func() { // unless writes are waiting for this replica
-			if uint64(p.Durable()) > f.flushed.Load()+farBehind && s.isFresh(election.Seats-s.self-peer, p.task) {
-				repair.Yield(yieldBytes)
+		yield = func() {
+			if uint64(p.Durable()) > f.flushed.Load()+farBehind {
+				s.repairs.YieldFor(peer, yieldBytes)
 			}
 		}
 		f.Outrun = func() error { return s.beginSegment(feeding) }
@@ -147,12 +146,13 @@ func (s *Seat) beginSegment(ctx context.Context) error {
 func (s *Seat) ServeTunnel(ctx context.Context, conn net.Conn, name string) error {
 	var feeding context.Context
 	var ahead string
-	local, err := s.admit(ctx, conn, name, func(p *primary, _ election.Seat, _ offer) { feeding, ahead = p.feeding, p.ahead })
+	var taker election.Seat
+	local, err := s.admit(ctx, conn, name, func(p *primary, peer election.Seat, _ offer) { feeding, ahead, taker = p.feeding, p.ahead, peer })
 	if err == nil && ahead != "" {
 		return errors.Join(fmt.Errorf("giving no copy, since %s is ahead of this seat's log", ahead), local.Close())
 	}
 	if err == nil {
-		link.Splice(feeding, conn, link.Paced(local, yieldBytes, func() { repair.Yield(yieldBytes) }))
+		link.Splice(feeding, conn, link.Paced(local, yieldBytes, func() { s.repairs.YieldFor(taker, yieldBytes) }))
 	}
 	return err
 }
