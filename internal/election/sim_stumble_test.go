@@ -26,7 +26,7 @@ func (n *node) makeWay() {
 		if heir == nil || log.position() != end || n.isCut(n.host, heir.host) {
 			continue
 		}
-		held, _ := heir.machine.TakesInstalment(n.seat, end)
+		held, _ := heir.machine.Accepts(n.seat, end)
 		if held.LSN == 0 || !held.Before(end) || !log.history().Contains(held, end.Epoch) {
 			continue
 		}

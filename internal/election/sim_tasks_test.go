@@ -111,7 +111,7 @@ func (t *task) bequeath() {
 	log := t.disk.log
 	for _, h := range t.hosts {
 		if heir := h.node; heir != nil && h.seat != t.seat && t.pg == nil && log != nil {
-			if held, _ := heir.machine.Inherits(t.seat, log.Position); held.Epoch == log.Epoch && held.LSN < log.LSN {
+			if held, _ := heir.machine.Accepts(t.seat, log.Position); held.Epoch == log.Epoch && held.LSN < log.LSN {
 				heir.later(millis(log.LSN%7*log.LSN%300), func() {
 					if heir.machine.SettleAnew() {
 						heir.bequest = log

@@ -60,9 +60,16 @@ func (m *Machine) Heirs() (heirs []Seat, end wal.Position) {
 	return heirs, m.position
 }
 
-// TakesInstalment is Inherits for a peer that makes way. The offered log may be of a later epoch than this seat's, though of none above its saved one.
-func (m *Machine) TakesInstalment(giver Seat, offered wal.Position) (held wal.Position, decided bool) {
+// Accepts says how much this seat holds of the log that a peer offers, or zero if it should take none. Until it is decided, it has yet to
+// hear that peer or to settle. A peer that makes way has settled. Its log may be of a later epoch than this seat's, though of none above its saved one.
+func (m *Machine) Accepts(giver Seat, offered wal.Position) (held wal.Position, decided bool) {
 	p := &m.peers[giver]
+	if !p.last.is(Settled) {
+		if held, decided = m.Inherits(giver, offered); held.Epoch != offered.Epoch {
+			held = wal.Position{}
+		}
+		return held, decided
+	}
 	agree := func(epoch wal.Epoch) bool { return p.last.Eras.of(epoch) == m.eras().of(epoch) }
 	switch {
 	case m.needsCopy || m.position != m.claim() || m.saved.Epoch < offered.Epoch || m.state.Retired:

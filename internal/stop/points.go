@@ -28,8 +28,8 @@ const (
 	BeforeReply Point = "before-reply"
 	// BeforePreparing is when a node is about to prepare its part of a step or a join.
 	BeforePreparing Point = "before-preparing"
-	// AfterGift is when a candidate has added a gift to its log, and has not read its position.
-	AfterGift Point = "after-gift"
+	// AfterTransfer is when a seat has added a peer's WAL to its log, and has not read its position.
+	AfterTransfer Point = "after-transfer"
 	// BeforeBarrier is when a round of the gate has begun, and has flushed nothing.
 	BeforeBarrier Point = "before-barrier"
 	// AfterSegment is when a primary has sent a replica all of a segment of WAL, and nothing of the next.

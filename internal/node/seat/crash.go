@@ -3,23 +3,18 @@ package seat
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
-	"time"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/relay"
-	"zoneproof/internal/node/seat/bequest"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/verify"
 	"zoneproof/internal/wal"
 )
 
 // This file keeps a shard with two seats from waiting for the data of a primary that has crashed. journal/decisions/reboots.md has the proof.
-
-const heirPatience, heirPoll = 1500 * time.Millisecond, 5 * time.Millisecond
 
 // inspect finishes a survey. It defers a long inspection as soon as the only peer can lead meanwhile.
 func inspect(ctx context.Context, s *Seat, survey *verify.Survey) error {
@@ -29,9 +24,9 @@ func inspect(ctx context.Context, s *Seat, survey *verify.Survey) error {
 	inspecting, interrupt := context.WithCancel(ctx)
 	hasHeir, planned := make(chan bool), *survey
 	go func() {
-		found := bequeath(ctx, s, planned.Position) == nil
+		found := findHeir(ctx, s, planned.Position) == nil
 		for !found && chans.Sleep(inspecting, failurePause) {
-			found = bequeath(inspecting, s, planned.Position) == nil
+			found = findHeir(inspecting, s, planned.Position) == nil
 		}
 		interrupt()
 		hasHeir <- found
@@ -50,8 +45,8 @@ func inspect(ctx context.Context, s *Seat, survey *verify.Survey) error {
 	return err
 }
 
-// bequeath returns nil once a peer has said that it holds all of this seat's log.
-func bequeath(ctx context.Context, s *Seat, end wal.Position) error {
+// findHeir returns nil once a peer has said that it holds all of this seat's log.
+func findHeir(ctx context.Context, s *Seat, end wal.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, heirPatience)
 	defer cancel()
 	await := func(wanted func(*peerCondition) bool) (heir election.Seat) {
@@ -70,79 +65,11 @@ func bequeath(ctx context.Context, s *Seat, end wal.Position) error {
 	if heir == election.Nobody {
 		return ctx.Err()
 	}
-	conn, err := s.peers.dial(ctx, heir, bequest.Purpose)
-	if err != nil {
-		return err
-	}
-	defer link.CloseWith(ctx, conn)()
-	if err := bequest.Give(conn, s.postgres.Data, end); err != nil {
+	if err := giveLog(ctx, s, heir, end, func() bool { return true }); err != nil { // no other task runs meanwhile
 		return err
 	}
 	await(func(c *peerCondition) bool { return c.logEnd >= end.LSN }) // or this seat would stand, as the only one that can win
 	return ctx.Err()
-}
-
-// ServeBequest is the link.Handler for bequest.Purpose.
-func (s *Seat) ServeBequest(ctx context.Context, conn net.Conn, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, heirPatience)
-	defer cancel()
-	return serveGiver(ctx, s, conn, name, bequest.Take, (*election.Machine).Inherits)
-}
-
-// serveGiver has the seat settle anew, and take the WAL before it reads its position (rule 5).
-func serveGiver(ctx context.Context, s *Seat, conn net.Conn, name string,
-	take func(io.ReadWriter, func(wal.Position) wal.Position) (*bequest.Bequest, error),
-	holds func(*election.Machine, election.Seat, wal.Position) (held wal.Position, decided bool),
-) error {
-	giver, err := s.peers.named(name)
-	if err != nil {
-		return err
-	}
-	defer link.CloseWith(ctx, conn)()
-	left, err := take(conn, func(offered wal.Position) (held wal.Position) {
-		ctx, cancel := context.WithTimeout(ctx, heirPatience)
-		defer cancel()
-		for decided := false; !decided && chans.Sleep(ctx, heirPoll); {
-			s.step(func(m *election.Machine) { held, decided = holds(m, giver, offered) })
-		}
-		return held
-	})
-	if left != nil {
-		s.step(func(m *election.Machine) {
-			if m.SettleAnew() {
-				s.bequest.Store(left)
-			}
-		})
-	}
-	return err
-}
-
-// inherit follows the survey of a running standby, and says whether the log may have changed.
-func inherit(ctx context.Context, s *Seat, end wal.Position) bool {
-	if ctx.Err() != nil { // it is for the next task
-		return false
-	}
-	left, running := s.bequest.Swap(nil), s.runner.Current()
-	if left == nil || running == nil {
-		return false
-	}
-	var err error
-	if left.Epoch != end.Epoch {
-		s.runner.StopStandby(ctx)
-		err = errors.Join(s.ledger.NoteFollowed(left.Epoch), s.postgres.Data.PrepareRecovery(ctx))
-	}
-	if err == nil {
-		err = left.AddTo(s.postgres.Data, end)
-	}
-	s.log.Info("taking the last WAL of a seat that cannot lead", "after", end, "epoch", left.Epoch, "err", err)
-	if err != nil || left.Epoch != end.Epoch {
-		s.runner.Kill() // a start sets aside what is half written
-		return true
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), heirPatience/3)
-	defer cancel()
-	rereadLog(ctx, running)
-	return true
 }
 
 // storeWAL is a Follow task with no PostgreSQL, for as long as the inspection lasts.

@@ -228,8 +228,8 @@ func (s *Seat) listen(ctx context.Context, peer election.Seat) (connected bool, 
 		if err != nil {
 			return connected, err
 		}
-		if frame.Kind == kindGift {
-			receiveGift(s, frame)
+		if frame.Kind == kindTransfer {
+			receiveEarly(s, frame)
 			continue
 		}
 		if err := frame.Decode(&heard); err != nil {

@@ -159,7 +159,7 @@ func (s *Seat) survey(ctx context.Context, task election.Task) (verify.Survey, e
 		return verify.Survey{}, err
 	}
 	survey, err := s.postgres.Survey(s.markedPosition())
-	if err == nil && (inherit(ctx, s, survey.Position) || !survey.Doubted && takeGift(s, task, survey.Position)) {
+	if err == nil && takeTransfer(ctx, s, task, survey.Position, survey.Doubted) {
 		survey, err = s.postgres.Survey(s.markedPosition())
 	}
 	if errors.Is(err, verify.ErrUnusable) && s.runner.Current() != nil { // it may have been writing what was read

@@ -71,7 +71,7 @@ type Run struct {
 	started       time.Time
 	// Promoting is set before a promotion is tried.
 	Promoting bool
-	// Lengthened says that its log has taken a gift.
+	// Lengthened says that its log has taken WAL from a peer, which PostgreSQL has yet to find.
 	Lengthened bool
 }
 

@@ -10,13 +10,13 @@ import (
 	"zoneproof/internal/wal"
 )
 
-const tookGift = "taking the WAL that only the other replica had"
+const tookWAL = "taking WAL from a peer"
 
 // Which seat is the better candidate depends on readings of the machine, so the primary is lost until it is the one that is behind.
 func TestTheNextSeatWinsWithWALThatOnlyTheOtherHad(t *testing.T) {
 	t.Parallel()
 	s := setStage(t, devtest.StartHoming(t, dev.Options{}))
-	s.await("a seat has won with a gift", func() bool {
+	s.await("a seat has won with a transfer", func() bool {
 		s.cast()
 		// The rows' WAL begins in one segment, and ends in the next.
 		s.beneath(s.p).must("SELECT pg_switch_wal()")
@@ -28,7 +28,7 @@ func TestTheNextSeatWinsWithWALThatOnlyTheOtherHad(t *testing.T) {
 		s.Kill(s.p.Name)
 
 		s.requireRows()
-		won := s.Primary(0).Name == s.a.Name && logged(tookGift) > 0
+		won := s.Primary(0).Name == s.a.Name && logged(tookWAL) > 0
 		s.Heal(s.p.Name)
 		s.Start(s.p.Name)
 		s.requireRecovery()
@@ -38,19 +38,19 @@ func TestTheNextSeatWinsWithWALThatOnlyTheOtherHad(t *testing.T) {
 }
 
 // Its PostgreSQL has not seen that WAL when it must follow the winner.
-func TestASeatThatTakesAGiftAndLosesFollows(t *testing.T) {
+func TestASeatThatTakesWALAndLosesFollows(t *testing.T) {
 	t.Parallel()
 	s := setStage(t, devtest.StartHoming(t, dev.Options{}))
-	s.await("a seat has lost with a gift", func() bool {
+	s.await("a seat has lost with a transfer", func() bool {
 		s.cast()
-		next, lift := s.StopAllAt(stop.AfterGift)
+		next, lift := s.StopAllAt(stop.AfterTransfer)
 		logged := s.watchLogs(s.a, s.b)
 		s.leaveBehind(s.a, 100)
 		s.Kill(s.p.Name)
-		s.await("a seat is held with a gift, or the shard serves", func() bool {
-			return logged(tookGift) > 0 || s.peek(s.a, "SELECT pg_is_in_recovery()").value == "f" || s.peek(s.b, "SELECT pg_is_in_recovery()").value == "f"
+		s.await("a seat is held with a transfer, or the shard serves", func() bool {
+			return logged(tookWAL) > 0 || s.peek(s.a, "SELECT pg_is_in_recovery()").value == "f" || s.peek(s.b, "SELECT pg_is_in_recovery()").value == "f"
 		})
-		held, release := logged(tookGift) > 0, func() {}
+		held, release := logged(tookWAL) > 0, func() {}
 		if held {
 			release = next()
 		}

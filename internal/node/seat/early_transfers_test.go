@@ -10,8 +10,8 @@ import (
 	"zoneproof/internal/wal"
 )
 
-func TestALogThatKeepsGrowingMakesOneGiftATick(t *testing.T) {
-	var g gifts
+func TestALogThatKeepsGrowingMakesOneTransferATick(t *testing.T) {
+	var g transfers
 	var sent []int
 	began, end := time.Now(), wal.Position{Epoch: 2}
 	for ms := range 200 {
