@@ -78,11 +78,11 @@ func (m *Machine) thirdIsUp() bool {
 	return m.third().alive() || link != 0 && link != unreachable
 }
 
-// thirdIsSafe says that two other disks hold all that this one answers for. A
-// copy with a record of the leader's epoch is above any floor here, and this
-// leader will never have it rewound.
+// thirdIsSafe says that two other disks hold all that this one answers for, as any log of a later epoch does.
+// The third seat may have fallen silent since it said so. It gives up that log only for one of a still later
+// epoch, which this seat can't have shown it. journal/decisions/second-zone.md has the proof.
 func (m *Machine) thirdIsSafe() bool {
-	third := m.third()
-	return third.alive() && third.last.is(Proven) && !third.last.is(Rebuilding) &&
-		third.last.Position.Epoch == m.state.Epoch && !third.last.straysFrom(&m.peers[m.subject].last)
+	third := &m.third().last
+	return m.third().heard && third.is(Proven) && !third.is(Rebuilding) && !m.Outdated(third) &&
+		third.Position.Epoch > m.claim().Epoch && !third.straysFrom(&m.peers[m.subject].last)
 }

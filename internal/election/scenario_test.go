@@ -261,6 +261,17 @@ func TestAFormerPrimaryRewindsOnlyWhileTwoOthersHoldItsWrites(t *testing.T) {
 		s.write()
 		s.expectRebuilds(0, 1)
 	})
+	play(t, func(s *scene) { // the new primary is heard, and lost before the rewind
+		diverge(s)
+		s.run(3000)
+		s.reconnect()
+		s.p.stalledUntil = s.now + 12*tick
+		s.run(10 * tick)
+		s.a.powerOff()
+		s.expectLeader(s.b, 3000)
+		s.write()
+		s.expectRebuilds(1, 0)
+	})
 }
 
 func TestFailedPromotionsDoNotRaceThroughEpochs(t *testing.T) {

@@ -30,6 +30,7 @@ var mutations = []struct{ name, file, from, to string }{
 	{"8 a crashed primary restarts as one", "sim_tasks_test.go", "pg := h.pg\n", "pg := h.pg\nif pg != nil && pg.promoted { pg.end = h.disk.log; return }\n"},
 	{"9 no floor", "rejoin.go", "task.Kind, m.state.Floor = Rewind, m.claim()", "task.Kind = Rewind"},
 	{"9 rewind whatever the third seat holds", "rejoin.go", "case m.thirdIsSafe():", "case true:"},
+	{"9 rewind beside a log of the same epoch", "rejoin.go", "third.Position.Epoch > m.claim().Epoch", "third.Position.Epoch >= m.claim().Epoch"},
 	{"10 trust a disk with no mark", "disk.go", "mark.Incarnation == m.incarnation", "true"},
 	{"10 trust a disk below its mark", "disk.go", "|| disk.Before(mark.Position)", ""},
 	{"10 count an unproven vote", "vote.go", "arePair(candidate, voter)", "true"},

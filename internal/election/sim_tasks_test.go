@@ -8,6 +8,8 @@ import (
 const (
 	promotePatience  millis = 3000
 	handoverPatience millis = 2000
+	// silentLeaderPatience follows a rewind that can't reach its leader.
+	silentLeaderPatience millis = 2000
 )
 
 // task is a Task that the node is running. Once replaced it goes on working for a
@@ -155,7 +157,11 @@ func (t *task) dial(failure election.Result, admitted func(*primary)) {
 		}
 	}
 	t.segment(t.host, leader, func() {
-		refuse := func() { t.segment(leader, t.host, func() { t.do(func() { t.end(failure) }) }) }
+		fail := func() { t.end(failure) }
+		if t.Kind == election.Rewind {
+			fail = func() { t.later(silentLeaderPatience, func() { t.end(failure) }) }
+		}
+		refuse := func() { t.segment(leader, t.host, func() { t.do(fail) }) }
 		n := leader.node
 		if n == nil || n.primary == nil || n.primary.Epoch != t.Epoch || !n.primary.running() ||
 			n.output.State.Incarnations[t.seat] != t.incarnation || !n.machine.MayFeed(t.seat) {

@@ -18,6 +18,7 @@ import (
 	"zoneproof/internal/postgres/quarantine"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/postgres/workspace"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
 
@@ -105,6 +106,7 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		return i.keeping(shared, fetched.from(source), func(source Source) error { return i.runRewind(ctx, source) })
 	})
 	if err == nil {
+		stop.At(stop.MidRewind)
 		err = i.requireReplayFrom(own.Checkpoint.LSN)
 	}
 	if err == nil {
@@ -286,7 +288,7 @@ func (i *Instance) abandonRewind() error {
 	if err == nil {
 		err = i.Quarantine.AddData(rewindingDir)
 	}
-	if err != nil { // both other seats held the epoch, and this one may need the room
+	if err != nil { // both other seats held its writes, and this one may need the room
 		i.ws.Log().Warn("cannot set half-rewound data aside", "err", err)
 	}
 	return i.ws.Remove(rewindingDir)

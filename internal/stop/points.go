@@ -36,6 +36,10 @@ const (
 	AfterSegment Point = "after-segment"
 	// BeforeInspection is when a primary that has crashed is about to read its pages.
 	BeforeInspection Point = "before-inspection"
+	// BeforeRewind is when a seat has stopped PostgreSQL for a rewind, and has changed none of its data.
+	BeforeRewind Point = "before-rewind"
+	// MidRewind is when it has changed its data, which is of no use until the rewind ends.
+	MidRewind Point = "mid-rewind"
 	// AfterPart is when a replica has stored a part of a base backup, and told the primary.
 	AfterPart Point = "after-part"
 )

@@ -45,6 +45,8 @@ type peerCondition struct {
 	// told is false for a peer that has not been heard, or whose release sends no condition.
 	told bool
 	sick bool
+	// serves says that it leads, and has established its epoch.
+	serves bool
 	// freshIn is the epoch in which it is a fresh replica, or zero.
 	freshIn wal.Epoch
 	// logEnd is that of its position.
@@ -52,7 +54,7 @@ type peerCondition struct {
 }
 
 func (c *conditions) take(beat *heartbeat) {
-	peer := peerCondition{heard: time.Now(), told: beat.Condition != nil, sick: beat.Fitness.Sick, logEnd: beat.Position.LSN}
+	peer := peerCondition{heard: time.Now(), told: beat.Condition != nil, sick: beat.Fitness.Sick, logEnd: beat.Position.LSN, serves: beat.Durable != 0}
 	if peer.told {
 		peer.condition = *beat.Condition
 	}

@@ -15,23 +15,40 @@ import (
 	"zoneproof/internal/node/seat/runner"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/verify"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
 
-// rewind works in place, so the machine asks for it only under rule 9. The data
-// is consistent only once it has taken some more WAL.
+// silentLeaderPatience outlasts the machine's wait for a leader that it suspects.
+const silentLeaderPatience = 2 * time.Second
+
+// rewind works in place, so the machine asks for it only under rule 9. If it fails, the seat takes a copy.
+// But the loss of its leader says nothing against its data, so it then waits for the election, which drops the task's result.
 func (s *Seat) rewind(ctx context.Context, task election.Task) error {
 	if err := cmp.Or(s.repairs.AwaitRoom(ctx), s.awaitSoundLeader(ctx, task)); err != nil {
 		return err
 	}
+	err := rewindAndReplay(ctx, s, task)
+	if err == nil {
+		return nil
+	}
+	if _, silence := s.source(task).DataBytes(ctx); silence != nil {
+		chans.Sleep(ctx, silentLeaderPatience)
+	}
+	return errors.Join(err, runner.ErrNeedsCopy)
+}
+
+// rewindAndReplay returns once the data is consistent, and so acknowledges nothing on data that can't be replayed.
+func rewindAndReplay(ctx context.Context, s *Seat, task election.Task) error {
 	s.hold.take(ctx, task.Epoch, s.source(task))
 	s.runner.StopStandby(ctx)
 	s.scrubber.ForgetPages()
+	stop.At(stop.BeforeRewind)
 	if err := s.postgres.Rewind(ctx, s.source(task)); err != nil {
-		return errors.Join(err, runner.ErrNeedsCopy)
+		return err
 	}
 	if err := s.runner.Start(ctx, s.postgres.Start); err != nil {
-		return errors.Join(err, runner.ErrNeedsCopy)
+		return err
 	}
 	running := s.runner.Current()
 	relaying, consistent := running.Within(ctx)
@@ -45,9 +62,17 @@ func (s *Seat) rewind(ctx context.Context, task election.Task) error {
 	consistent(nil)
 	if waiting.Wait(); unready != nil {
 		s.runner.Kill()
-		return errors.Join(unready, err, runner.ErrNeedsCopy)
+		return errors.Join(unready, err)
 	}
 	return nil
+}
+
+// IsAwaited says that the seat rewinds from a leader which can't begin to serve without it.
+func (s *Seat) IsAwaited() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	task := s.output.Task
+	return task.Kind == election.Rewind && !s.conditions.peers[task.Leader].serves && s.machine.Suspects(election.Seats-s.self-task.Leader)
 }
 
 // copy sets the old data aside once the new is whole, verified and durable. The new copy
