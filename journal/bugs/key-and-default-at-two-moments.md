@@ -1,4 +1,4 @@
-# An insert read its key and a default at two moments (open across shards)
+# An insert read its key and a default at two moments
 
 **Found by** an independent tester of [the fix of its other forms](key-and-values-at-two-moments.md). Release 0.3.0 has it too.
 
@@ -16,8 +16,9 @@ To write defaults into the list would have needed no retry, but covers no policy
 Otherwise the defaults that call users' functions are written into the list after all, and one query computes them with the keys. That costs a second reading of the key, and a few round trips.
 An independent tester showed that this parted the default from a policy or `RETURNING`, so that 9 of 100 sound inserts failed. It is now left out beside any of those that may read.
 
-**Still open.** Where the key can't be checked, a policy, `RETURNING` or `ON CONFLICT` still reads late. So does a default beside one of those, or if the key calls a volatile function or reads several shards, since no merged query can call a function that uses tables.
-To ask for the key again after the write is no cure: that sees the write's own rows, and misses a key that changed and changed back.
-Left to try: check the key on its own shard, at one cut with the write. No cut can yet run different statements on its shards, and there was no time to build one. A volatile key can't be checked at all.
+**Third fix.** Where the key could not be checked, a policy, `RETURNING` or `ON CONFLICT` still read late. Every such insert is now refused with 0A000, and the second fix's rewriting of defaults is deleted.
+To ask for the key again after the write is no cure: that sees the write's own rows, and misses a key that changed and changed back. A volatile key can't be checked at all.
 
-**Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`. Its last step is expected to fail.
+**Cost of that.** Some inserts that the second fix got right are refused too. One whose table reads nothing still runs.
+
+**Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`.

@@ -1,4 +1,4 @@
-# A serial key was given twice despite `LOCK TABLE` (open after a failover)
+# A serial key was given twice despite `LOCK TABLE`
 
 **Found by** an independent tester of short cuts and pooling, in release 0.3.0.
 
@@ -20,7 +20,9 @@ The node reads that time against the quickest of the link's recent requests, so 
 **Cost.** Inserts carry a few more bytes, and make no more requests. The transaction that sets the sequence makes three more rounds. A waiting insert gets 40001 if its block has used that shard before, and so does a `COPY` that has drawn.
 Beside 15 writers, 24 such transactions caused 67 errors of duplicate keys before, and none now. Of about 600 runs of `COPY`, 21 got 40001, against 10.
 
-**Still open.** A failover frees the lock, and the new primary knows of no reset. The router sends it the waiting insert with its old key.
-To draw again after every failover would give 40001 to inserts of several shards that are now held through one. Left to try: store the tables' names on the shard.
+**Second fix.** A failover freed the lock, and the new primary knew of no reset, so the waiting insert came with its old key. A primary now takes every value that was drawn before it began to serve for outdated.
+To store the tables' names on the shard would be exact, but needs a durable write that no rollback undoes. That was not built.
 
-**Tests.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`, and those of `node/serve/levels`. `TestKeyDrawnBehindALockThatAFailoverFrees` is expected to fail.
+**Cost of that.** An insert that a failover held draws again. If it can't start over, as a `COPY` or an insert into several shards of which its block has used one, it gets 40001, even in a planned failover.
+
+**Tests.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`, `TestKeyDrawnBehindALockThatAFailoverFrees`, and those of `node/serve/levels`.

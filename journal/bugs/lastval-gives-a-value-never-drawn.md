@@ -25,9 +25,9 @@ A session now remembers the last 64 sequences of sharded tables that it may have
 A node now says from which of a statement's sequences its backend has not drawn, and the session forgets those. That costs one more call after a statement that may draw, only in a database whose functions call `currval` or `lastval`.
 A door now also keeps the session's list, so a move no longer empties it.
 
-**Still open.** A handler still misses an earlier transaction's draw from a sequence that feeds no sharded table, or one in dynamic SQL, since no plan names those.
-To refuse for all such sequences would stop every trigger that tries `currval` first and then draws. To give the right value, a node would have to search `pg_locks` after each statement that may draw, and would still miss those that fail. That was not built.
-A statement that drew nothing still counts if it failed, if its sequence had to be brought level on its own backend, or if only a `DO` block calls `lastval`. `DISCARD SEQUENCES` clears that refusal.
+**Fifth fix.** A handler still missed an earlier transaction's draw from a sequence that feeds no sharded table, or one in dynamic SQL, since no plan names those. Both functions now refuse whenever the backend has no value.
+That replaces the third and fourth fixes, whose lists are gone from routers and doors.
 
-**Tests.** `TestAMovedSessionKnowsWhichSequencesItHasDrawnFrom`, `TestDrawsOnSeveralBackends/a_recalled_value`, `a_recall_after_no_rows`, and `a_recall_after_a_commit`, whose last step is expected to fail.
-An independent reviewer found that the fate "lost" had let `TestAMoveAccountsForEveryFieldOfASession` pass a field that no move carried, with no expected failure, and removed that fate, since the field is now carried and its test fails if it isn't.
+**Cost of that.** Code that tries `currval` first, and draws in a handler, is refused. To give it the right value, a node would have to search `pg_locks` after each statement that may draw, and would still miss those that fail.
+
+**Tests.** `TestDrawsOnSeveralBackends/a_recalled_value` and `a_recall_after_a_commit`.

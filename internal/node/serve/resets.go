@@ -3,10 +3,11 @@ package serve
 import (
 	"strings"
 
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
-const reasonReset = "a sequence was set after its values were drawn"
+const reasonReset = "a sequence may have been set after its values were drawn"
 
 // followResets comes once a request has run. One that commits has been checked before that.
 func (j *job) followResets() {
@@ -27,8 +28,20 @@ func (j *job) checkDrawn() {
 		return
 	}
 	for i := range j.Steps {
-		if drawn := j.Steps[i].Drawn; drawn != nil && j.server.resets.Outdates(drawn, &j.resetter) {
+		if drawn := j.Steps[i].Drawn; drawn != nil && (j.predatesDuty(drawn) || j.server.resets.Outdates(drawn, &j.resetter)) {
 			j.refuse(wire.WrongCatalog, reasonReset)
 		}
 	}
+}
+
+// beginning is a moment no earlier than when the seat got the right to serve that ends with a channel.
+type beginning struct {
+	ends <-chan struct{}
+	at   waits.Moment
+}
+
+// predatesDuty reports whether values may be from before a reset that only an earlier primary knew of.
+func (j *job) predatesDuty(drawn *wire.Drawn) bool {
+	began := j.server.began.Load()
+	return began == nil || began.ends != endOf(j.duty) || drawn.At <= began.at
 }

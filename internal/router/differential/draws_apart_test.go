@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestDrawsOnSeveralBackends(t *testing.T) {
@@ -17,7 +15,6 @@ func TestDrawsOnSeveralBackends(t *testing.T) {
 		"a recalled value":            testRecalledValues,
 		"a recall of a new sequence":  testRecallOfANewSequence,
 		"a recall after a commit":     testRecallAfterACommit,
-		"a recall after no rows":      testRecallAfterNoRows,
 		"a draw that no plan names":   testUnnamedDraws,
 		"a write and its default":     testDrawsOfAWriteAndItsDefault,
 		"a setval between two values": testSetvalBetweenTwoValues,
@@ -92,51 +89,20 @@ func testRecallAfterACommit(t *testing.T, s servers) {
 			BEGIN id := CASE WHEN name IS NULL THEN lastval() ELSE currval(name) END; EXCEPTION WHEN OTHERS THEN id := 0; END;
 			INSERT INTO carts VALUES (key); END $$`)
 	for _, recall := range []string{"SELECT last_of(KB, 'carts_id_seq')", "SELECT last_of(KB, NULL)"} {
-		for _, discard := range []string{"DISCARD SEQUENCES", "DISCARD ALL"} {
-			recall = keys.Replace(recall)
-			assert.Equal(t, [][]string{{"0"}}, c.must(recall))
-			c.must(keys.Replace("INSERT INTO carts VALUES (KB)"))
-			for _, extended := range []bool{false, true} {
-				assert.Equal(t, "0A000", c.do(request{sql: recall, extended: extended}).Code, recall)
-			}
-			assert.Equal(t, [][]string{{"0"}}, c.must(keys.Replace("SELECT last_of(KB, 'unused')")))
-			assert.Equal(t, c.must(keys.Replace("BEGIN; INSERT INTO carts VALUES (KB) RETURNING id")), c.must(recall))
-			c.must("COMMIT")
-			c.must(discard)
-		}
+		recall = keys.Replace(recall)
+		c.must(keys.Replace("INSERT INTO carts VALUES (KB)"))
+		c.refused(recall, keys.Replace("SELECT last_of(KB, 'unused')"))
+		assert.Equal(t, c.must(keys.Replace("BEGIN; INSERT INTO carts VALUES (KB) RETURNING id")), c.must(recall))
+		c.must("COMMIT")
+		c.refused(keys.Replace("INSERT INTO carts SELECT k FROM carts WHERE k = KB AND id < 0; ") + recall)
 	}
 
+	// PostgreSQL would give 1 each time, and a handler that ran would draw again.
 	c.must(`CREATE SEQUENCE visits; CREATE FUNCTION visit() RETURNS bigint LANGUAGE plpgsql AS $$
 		BEGIN RETURN currval('visits'); EXCEPTION WHEN object_not_in_prerequisite_state THEN RETURN nextval('visits'); END $$`)
-	require.Equal(t, [][]string{{"1", "1"}}, c.must("SELECT visit(), visit()"))
-	knownbug.Expect(t, "lastval-gives-a-value-never-drawn", unlike("[1]", c.must("SELECT visit()")), "gives [2]")
-}
-
-func testRecallAfterNoRows(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	keys := keysApart(c)
-	c.must(`CREATE TABLE hampers (k int, id serial); SELECT zoneproof.shard_table('hampers', 'k');
-		CREATE FUNCTION last_or_none(key int, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN
-			BEGIN id := lastval(); EXCEPTION WHEN OTHERS THEN id := 0; END;
-			INSERT INTO hampers VALUES (key); END $$`)
-	recall := request{sql: keys.Replace("SELECT last_or_none(KB)")}
-	for _, nothing := range lines(`
-		INSERT INTO hampers SELECT k FROM hampers WHERE k = KB AND id < 0
-		INSERT INTO hampers SELECT k FROM hampers WHERE id < 0`) {
-		for _, extended := range []bool{false, true} {
-			c.must("DISCARD SEQUENCES")
-			require.Empty(t, c.do(request{sql: keys.Replace(nothing), extended: extended, inBlock: extended}).Code)
-			assert.Equal(t, []string{` "0"`}, c.do(recall).Rows, nothing)
-		}
-	}
-	for _, draws := range lines(`
-		INSERT INTO hampers VALUES (KB) ON CONFLICT DO NOTHING
-		INSERT INTO hampers VALUES (KA); INSERT INTO hampers SELECT k FROM hampers WHERE id < 0
-		INSERT INTO hampers VALUES (KA), (KB)`) {
-		c.must("DISCARD SEQUENCES")
-		c.must(keys.Replace(draws))
-		assert.Equal(t, "0A000", c.do(recall).Code, draws)
-	}
+	require.Equal(t, [][]string{{"1", "1"}}, c.must("SELECT nextval('visits'), visit()"))
+	c.refused("SELECT visit()", "DO $$ BEGIN EXECUTE lower('SELECT visit()'); END $$")
+	assert.Equal(t, [][]string{{"2"}}, c.must("SELECT nextval('visits')"))
 }
 
 func testUnnamedDraws(t *testing.T, s servers) {
@@ -243,5 +209,6 @@ func TestKeyDrawnBehindALockThatAFailoverFrees(t *testing.T) {
 	if (<-got).Code == "40001" {
 		t.Skip("the failover took too long for the insert")
 	}
-	knownbug.Expect(t, "key-drawn-before-the-tables-lock", c.conn.Exec(t.Context(), insert).Close(), "23505")
+	c.must(insert)
+	assert.Equal(t, [][]string{{"2"}}, c.must("SELECT count(DISTINCT k) FROM parcels"))
 }

@@ -8,9 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/chans"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestAStatementOfSeveralStepsReadsAtOneMoment(t *testing.T) {
@@ -114,33 +111,22 @@ func testKeyAndDefault(t *testing.T, s servers) {
 		assert.Equal(t, "40001", s.behind(t, "LOCK turnstile", sql, "UPDATE deal SET event = 0, price = 30").Code, sql)
 	}
 
-	c.must("CREATE VIEW lucky AS SELECT n FROM generate_series(1, 99) n ORDER BY random() LIMIT 1")
+	const lucky = "(SELECT min(k) FROM lucky, generate_series(n, 199) k WHERE zoneproof.shard_of(k) = 0)"
+	c.must(`CREATE VIEW lucky AS SELECT n FROM generate_series(1, 99) n ORDER BY random() LIMIT 1;
+		CREATE TABLE raffles (k int, id serial); SELECT zoneproof.shard_table('raffles', 'k')`)
 	for range 5 {
-		c.must("INSERT INTO bookings VALUES ((SELECT min(k) FROM lucky, generate_series(n, 199) k WHERE zoneproof.shard_of(k) = 0))")
+		c.must("INSERT INTO raffles VALUES (" + lucky + ") RETURNING id")
 	}
 
+	// No shard can check these keys under the snapshot of the write.
 	c.must(keysApart(c).Replace(`CREATE TABLE rates (price int); INSERT INTO rates VALUES (10); SELECT zoneproof.reference_table('rates');
-		CREATE OR REPLACE FUNCTION asked() RETURNS int STABLE LANGUAGE sql AS 'TABLE rates'; UPDATE deal SET event = KB`))
-	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING k = 0, price", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
-	require.Empty(t, got.Code, got.err)
-	assert.Contains(t, [][]string{{` "f" "10"`}, {` "t" "20"`}}, got.Rows)
-
-	rater, done := s.patientSession(t, "public"), make(chan struct{})
-	go func() {
-		defer close(done)
-		for range 150 {
-			rater.do(request{sql: "UPDATE rates SET price = price + 1"})
-		}
-	}()
-	for agree := true; agree && !chans.Closed(done); {
-		agree = assert.NotEqual(t, []string{` "f"`}, c.do(request{sql: "INSERT INTO bookings VALUES (" + key + ") RETURNING price = asked()"}).Rows)
+		CREATE OR REPLACE FUNCTION asked() RETURNS int STABLE LANGUAGE sql AS 'TABLE rates'; UPDATE deal SET event = KB; TRUNCATE bookings`))
+	for _, key := range []string{key, lucky, "(SELECT tidy(event) FROM deal)"} {
+		c.refused("INSERT INTO bookings VALUES ("+key+")", "INSERT INTO bookings VALUES ("+key+") RETURNING price = asked()",
+			"INSERT INTO raffles VALUES ("+key+") RETURNING asked()")
+		c.must("INSERT INTO raffles VALUES (" + key + ") RETURNING id")
 	}
-	<-done
-
-	c.must(keysApart(c).Replace("UPDATE deal SET event = KB; UPDATE rates SET price = 10"))
-	got = s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING asked()", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
-	require.Empty(t, got.Code, got.err)
-	knownbug.Expect(t, "key-and-default-at-two-moments", unlike(`[ "10"]`, [][]string{got.Rows}), `gives [ "20"]`)
+	assert.Equal(t, [][]string{{"0", "8"}}, c.must("SELECT (SELECT count(*) FROM bookings), (SELECT count(*) FROM raffles)"))
 }
 
 func testSortedListOfKeys(t *testing.T, s servers) {

@@ -9,8 +9,8 @@ import (
 	"zoneproof/internal/router/execute/draw"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/merged"
-	"zoneproof/internal/router/execute/sourced"
 	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/timeword"
@@ -40,13 +40,6 @@ func (s *Session) chooseFilled(p *portal, refusal error) error {
 		}
 		filled, values, form, err = s.fill(p.statement, p.values, refusal, false)
 	}
-	if errors.Is(err, errReadsLater) {
-		if err = nil; form.CallsDefaults && p.plan.Sourcing() == plan.ByCells {
-			if err := s.chooseRewritten(p, p.statement, p.values, refusal, sourced.RewriteWithDefaults); !executor.IsRefusal(err) {
-				return err
-			}
-		}
-	}
 	if maySource {
 		if errors.Is(err, refusal) {
 			return s.chooseSourced(p, refusal)
@@ -62,7 +55,6 @@ func (s *Session) chooseFilled(p *portal, refusal error) error {
 }
 
 // fill returns what to bind in the place of a statement, and its form. If it is choosy, it may fail with errReadsTwice.
-// Its results are good despite errReadsLater.
 func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool) (_ *statement, _ []byte, _ *merge.Filled, _ error) {
 	bound, err := s.bound(st, values)
 	if err != nil {
@@ -99,26 +91,23 @@ func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool)
 	} else {
 		timed := timeword.Strings(form.Ask) != nil || slices.ContainsFunc(x.Params.Values, timeword.MayBeTime[[]byte])
 		filled, err = s.checkKeys(filled, values, form, reading, timed)
-		if errors.Is(err, errReadsLater) && reading.HasAny(effect.CallsVolatile, effect.Draws) { // it must not run again
-			err = nil
-		}
 	}
 	return filled, values, form, merge.Unplaced(err)
 }
 
 // checkKeys is for an insert whose keys were read from a table, and that reads one under its own snapshot too, as by a default or a policy.
-// Its shard then computes the keys again under that snapshot. If it can't, this returns the statement as it was, and errReadsLater.
+// Its shard then computes the keys again under that snapshot. If it can't, the insert is refused.
 func (s *Session) checkKeys(filled *statement, values []byte, form *merge.Filled, ask *plan.Plan, timed bool) (*statement, error) {
 	if err := s.refresh(filled); err != nil || !form.NamesTable && !filled.plan.HasAny(effect.SharesSnapshot, effect.Unsharded) {
 		return filled, err
 	}
 	if form.Checked == "" || timed || ask.HasAny(effect.AsksStart, effect.HidesStart, effect.HiddenClock, effect.CastsToTime) {
-		return filled, errReadsLater
+		return nil, errReadsLater
 	}
 	checked := &statement{sql: form.Checked, types: filled.types, filled: true}
 	unrouted, err := s.tryRoute(checked, values)
 	if unrouted != nil || executor.IsRefusal(err) {
-		return filled, errReadsLater
+		return nil, errReadsLater
 	}
 	return checked, err
 }
@@ -142,7 +131,8 @@ func readsTable(form *merge.Filled, ask *plan.Plan) bool {
 
 var (
 	errReadsTwice = errors.New("an insert's keys and its other values both read tables")
-	errReadsLater = errors.New("an insert's keys and its table's code both read tables")
+	errReadsLater = pgmsg.Unsupported("an insert whose key reads a table that its shard can't read again, beside a default, policy or clause that reads one too, is not supported",
+		"Read the key first, and give it as a parameter.")
 )
 
 // beginReading comes before a first query, and returns its plan if it may read tables under a snapshot of its own. That must follow

@@ -28,8 +28,6 @@ type Filled struct {
 	Checked string
 	// NamesTable says that SQL names a table besides its own.
 	NamesTable bool
-	// CallsDefaults says that a default of its table calls a user's function.
-	CallsDefaults bool
 	// Table is an INSERT's, and Rest is what is left of its source beside Ask, if that calls or names anything.
 	Table, Rest    string
 	RestNamesTable bool
@@ -65,7 +63,7 @@ func Fill(x *Execution, schemaOf func(name string) (string, error), ask Ask) (*F
 	if err := cmp.Or(f.fill(), f.refusal); err != nil || !f.changed && !ambiguous {
 		return nil, ownError(err)
 	}
-	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize(), CallsDefaults: len(f.table.Called) > 0}
+	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()}
 	if f.drawsKeys {
 		filled.Defaulted, filled.Keys, filled.KeyDefault = f.defaulted(), f.onlyKeys, f.keyDefault
 	}

@@ -3,17 +3,14 @@ package merge
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
 )
@@ -28,8 +25,7 @@ type Ask func(sql string) (string, error)
 const (
 	fromColumn = ` FROM pg_catalog.pg_attribute LEFT JOIN pg_catalog.pg_attrdef ON adrelid OPERATOR(pg_catalog.=) attrelid AND adnum OPERATOR(pg_catalog.=) attnum
 		WHERE attrelid OPERATOR(pg_catalog.=) %[1]s::pg_catalog.regclass AND attname OPERATOR(pg_catalog.=) %[2]s AND pg_catalog.has_column_privilege(attrelid, attnum, 'INSERT')`
-	defaultSQL = `SELECT pg_catalog.pg_get_expr(adbin, adrelid)` + fromColumn + ` AND atthasdef`
-	drawsSQL   = `SELECT 1` + fromColumn + ` AND CASE WHEN attidentity OPERATOR(pg_catalog.=) ''
+	drawsSQL = `SELECT 1` + fromColumn + ` AND CASE WHEN attidentity OPERATOR(pg_catalog.=) ''
 			THEN pg_catalog.pg_get_expr(adbin, adrelid) OPERATOR(pg_catalog.=) pg_catalog.format('nextval(%%L::regclass)', pg_catalog.to_regclass(%[3]s))
 			ELSE pg_catalog.to_regclass(pg_catalog.pg_get_serial_sequence(%[1]s, %[2]s)) OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%[3]s) END
 		AND NOT EXISTS (SELECT FROM pg_catalog.pg_attrdef
@@ -39,64 +35,6 @@ const (
 // WriteSharedDraws writes out the serials whose sequence an INSERT's source calls too, so that each row draws all its values in turn.
 func (x *Execution) WriteSharedDraws(stmt *pg.InsertStmt, ask Ask) error {
 	return x.fillerOf(stmt, ask).writeSharedDraws()
-}
-
-// WriteReadingDefaults makes a subquery of each default in a VALUES list that calls users' functions, unless one is volatile.
-// It returns how many columns those are.
-func (x *Execution) WriteReadingDefaults(stmt *pg.InsertStmt, ask Ask) (int, error) {
-	f := x.fillerOf(stmt, ask)
-	if !f.mayWriteDefaults() {
-		return 0, nil
-	}
-	if late, err := f.readsBesideDefaults(ask); late || err != nil {
-		return 0, err
-	}
-	var reading []catalog.Default
-	for _, column := range slices.Sorted(maps.Keys(f.table.Called)) {
-		query, err := f.steadyDefault(column)
-		if err != nil {
-			return 0, err
-		}
-		if query != "" {
-			reading = append(reading, catalog.Default{Column: column, SQL: "(" + query + ")"})
-		}
-	}
-	return len(reading), f.writeDefaults(reading)
-}
-
-// stableCodeSQL finds a STABLE function that a table's checks or triggers call.
-const stableCodeSQL = `SELECT 1 FROM pg_catalog.pg_depend own JOIN pg_catalog.pg_depend used USING (classid, objid)
-	JOIN pg_catalog.pg_proc ON oid OPERATOR(pg_catalog.=) used.refobjid
-	WHERE own.refobjid OPERATOR(pg_catalog.=) %[1]s::pg_catalog.regclass AND provolatile OPERATOR(pg_catalog.=) 's'
-		AND classid OPERATOR(pg_catalog.=) ANY ('{pg_catalog.pg_constraint,pg_catalog.pg_trigger}'::pg_catalog.regclass[])
-		AND pronamespace OPERATOR(pg_catalog.<>) 'zoneproof'::pg_catalog.regnamespace LIMIT 1`
-
-// readsBesideDefaults reports whether the last step may still read a table. Its defaults must then share that snapshot.
-func (f *filler) readsBesideDefaults(ask Ask) (bool, error) {
-	rest := &pg.InsertStmt{ReturningList: f.stmt.GetReturningList(), OnConflictClause: f.stmt.GetOnConflictClause()}
-	if ast.Holds(rest, func(m proto.Message) bool { return ast.TypeName(m) == "FuncCall" }) ||
-		slices.ContainsFunc(f.table.Hooks, func(h catalog.Hook) bool { return naming.IsPolicy(&h) }) {
-		return true, nil
-	}
-	found, err := ask(f.about(stableCodeSQL, ""))
-	return found != "", err
-}
-
-// steadyDefault returns a query for a column's default, unless that is volatile or the role could not write it out.
-func (f *filler) steadyDefault(column string) (string, error) {
-	pages, err := f.Shards.Run(nil, Statement{SQL: f.about(defaultSQL, column)}, 0) // no other session may get a text that settings shape
-	if err != nil || len(pages[0].Rows) == 0 {
-		return "", err
-	}
-	query := "SELECT " + string(valuesIn(pages[0].Rows[0])[0])
-	p, err := f.Planner.Prepare(f.Scope, query)
-	if err != nil || p.HasAny(effect.CallsVolatile, effect.ReachesVolatile, effect.Varies, effect.Draws) {
-		return "", err
-	}
-	if objection, err := f.Shards.Objection(query); objection != "" || err != nil { // the role may lack the use of a schema
-		return "", err
-	}
-	return query, nil
 }
 
 func (x *Execution) fillerOf(stmt *pg.InsertStmt, ask Ask) *filler {

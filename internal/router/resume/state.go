@@ -112,5 +112,5 @@ const (
 	KeptSight     = 'v' // and the shard
 	KeptEvictions = 'e' // The value has the claims of earlier routers that may still hold locks.
 	KeptDraw      = 'q' // and the sequence's name. The value is the shard that the session last drew from.
-	KeptDrawn     = 'd' // The value lists, in JSON, the sequences for which PostgreSQL would have a currval.
+	// The previous release also keeps 'd', which this one ignores.
 )

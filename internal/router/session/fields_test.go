@@ -37,7 +37,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 			disposable: "View Interrupt Lookups teller watched activity line told carried Hot work", parts: "Config",
 		},
 		reflect.TypeFor[txn.Coordinator](): {
-			carried: "Keeper drawnBefore", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",
+			carried: "Keeper", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",
 		},
 		reflect.TypeFor[guc.Session](): {
 			carried: "token reported startup committed customs", pinning: "session current", disposable: "shared backends client",

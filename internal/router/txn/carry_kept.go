@@ -2,8 +2,6 @@ package txn
 
 import (
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
 	"slices"
 
 	"zoneproof/internal/door/protocol"
@@ -23,8 +21,6 @@ type keeping struct {
 	// draws has the shard on which the session last drew from each sequence, and newDraws the entries that the door lacks.
 	draws    map[string]int
 	newDraws []string
-	// drawnBefore is the session's, as the door has it.
-	drawnBefore []string
 	// evicted has the claims of the evictions that the door knows to be under way.
 	evicted []byte
 }
@@ -75,10 +71,6 @@ func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 	for _, name := range k.newDraws {
 		keeps = append(keeps, protocol.Keep{Key: append([]byte{resume.KeptDraw}, name...), Value: number(nil, uint64(k.draws[name]))})
 	}
-	if drawn := co.drawnSoFar(); !slices.Equal(drawn, k.drawnBefore) {
-		list, _ := json.Marshal(drawn) // strings always encode
-		k.drawnBefore, keeps = drawn, append(keeps, protocol.Keep{Key: []byte{resume.KeptDrawn}, Value: list})
-	}
 	if claims := c.evictedClaims(); !slices.Equal(claims, k.evicted) {
 		k.evicted, keeps = claims, append(keeps, protocol.Keep{Key: []byte{resume.KeptEvictions}, Value: claims})
 	}
@@ -112,13 +104,6 @@ func (c *Carried) Adopt(kind byte, name, value []byte) error {
 		}
 	case resume.KeptDraw:
 		co.unheard.add(int(n%shards), string(name)) // a door's word for a level could use up a sequence
-	case resume.KeptDrawn:
-		var names []string
-		if err := json.Unmarshal(value, &names); err != nil {
-			return fmt.Errorf("read the sequences that a session has drawn from: %w", err)
-		}
-		co.drawnBefore = names[:min(len(names), maxDrawnBefore)]
-		c.kept.drawnBefore = co.drawnBefore
 	case resume.KeptEvictions:
 		c.kept.evicted = slices.Clone(value)
 		for size := len(wire.Claim{}); len(value) >= size && len(c.evictions) < maxEvictions; value = value[size:] {

@@ -84,8 +84,6 @@ type Coordinator struct {
 	outdated *owners.Map
 	// observers are for the next call of runHeld.
 	observers snapshot.Observers
-	// drawnBefore names sequences from which the session's earlier transactions may have drawn.
-	drawnBefore []string
 }
 
 // NewCoordinator returns one for a client. Start must come before its other methods.

@@ -20,7 +20,6 @@ import (
 // They are nil if the session must draw them itself.
 func (co *Coordinator) TakeKeys(order sequence.Order) ([][]byte, waits.Moment, error) {
 	co.Tx.drawsBeside(nil, order.Sequence)
-	co.Tx.levels.MayDraw(sequence.Anywhere, order.Sequence)
 	co.Tx.levels.TakesKeys = true
 	defer func() { co.Tx.levels.TakesKeys = false }()
 	return co.levels.Stock.Take(co.Interrupt.Ctx, order)
@@ -107,9 +106,6 @@ func (co *Coordinator) tellResets(tables []string) error {
 // These stand for sequences whose names are not known. See 07_sequences_recalled.sql in node/schema.
 const anyInterleaved, anyAtHome = "*", "+"
 
-// maxDrawnBefore bounds the sequences that a session remembers. It keeps the latest.
-const maxDrawnBefore = 64
-
 // drawsBeside notes draws on one backend, of which currval and lastval know nothing on the others. The name "" concerns only lastval.
 func (tx *transaction) drawsBeside(drawing *part, sequences ...string) {
 	add := func(list *[]string) {
@@ -127,25 +123,8 @@ func (tx *transaction) drawsBeside(drawing *part, sequences ...string) {
 	add(&tx.levels.Drawn)
 }
 
-// rememberDraws comes at the end of a transaction, whose backends then forget theirs.
-func (co *Coordinator) rememberDraws() { co.drawnBefore = co.drawnSoFar() }
-
-// drawnSoFar has only the sequences whose names are known. No list is changed once it has been returned.
-func (co *Coordinator) drawnSoFar() []string {
-	drawn := co.drawnBefore
-	for name := range co.Tx.levels.Named {
-		if !slices.Contains(drawn, name) {
-			drawn = append(slices.Clip(drawn[max(len(drawn)+1-maxDrawnBefore, 0):]), name)
-		}
-	}
-	return drawn
-}
-
 // DiscardDraws is for DISCARD SEQUENCES.
-func (co *Coordinator) DiscardDraws() {
-	co.drawnBefore = nil
-	co.Tx.levels.DiscardDraws()
-}
+func (co *Coordinator) DiscardDraws() { co.Tx.levels.Drawn = nil }
 
 // listSequences gives a setting some names before the request's own steps.
 func (x *exchange) listSequences(setting string, names []string) {
@@ -160,9 +139,6 @@ func (x *exchange) followDraws() {
 	p, tx, r := x.part, &x.co.Tx, &x.request
 	if x.opens && p.drew { // it is being sent again
 		return
-	}
-	if x.co.drawnBefore != nil && x.has(wire.Recalls) {
-		x.listSequences("zoneproof.drawn_before", x.co.drawnBefore)
 	}
 	if names := terse.Choose(p.drew, p.outdrawn, tx.levels.Drawn); names != nil && x.has(wire.Recalls|wire.ShowsSQL) {
 		x.listSequences("zoneproof.drawn_elsewhere", names)
@@ -184,15 +160,6 @@ func (x *exchange) followDraws() {
 		}
 		tx.drawsBeside(p, unnamed)
 		tx.drawsBeside(p, step.Sequences...)
-		told := step.Flags&wire.AsksUndrawn != 0 && tx.part(p.shard) == p
-		tx.levels.MayDraw(terse.Choose(told, p.shard, sequence.Anywhere), step.Sequences...)
 		p.drew = true
-	}
-}
-
-// hearUndrawn takes a request's last reply.
-func (x *exchange) hearUndrawn(reply *wire.Reply) {
-	if tx := &x.co.Tx; reply.Undrawn != nil && tx.part(x.part.shard) == x.part {
-		tx.levels.NotDrawn(x.part.shard, reply.Undrawn)
 	}
 }

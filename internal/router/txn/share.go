@@ -62,7 +62,6 @@ func (x *exchange) noteWait(reply *wire.Reply) {
 	now := time.Now()
 	x.co.heard.note(x.part.shard, now)
 	x.co.HearTime(reply, x.started, now)
-	x.hearUndrawn(reply)
 	x.part.visit.Waited += now.Sub(x.started)
 	x.part.visit.Overloaded = reply.Outcome == wire.Overloaded
 }

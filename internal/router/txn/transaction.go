@@ -284,7 +284,6 @@ func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 // endTransaction starts the next transaction, once this one's parts are over.
 func (co *Coordinator) endTransaction(committed bool) {
 	co.Tx.abandon()
-	co.rememberDraws()
 	co.Tx.levels.End(&co.levels, committed)
 	co.EndClock()
 	co.Tx = transaction{parts: co.Tx.parts, shards: co.Tx.shards[:0]}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/resume"
 	"zoneproof/internal/wire"
@@ -60,24 +59,5 @@ func TestAMovedSessionDrawsOnlyOnceItsLastLevelIsKnown(t *testing.T) {
 		x, err := draw("ids")
 		require.NoError(t, err)
 		require.Equal(t, []wire.Level{wire.NoLevel("ids")}, x.request.Levels)
-	})
-}
-
-func TestAMovedSessionKnowsWhichSequencesItHasDrawnFrom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute) // for timers
-		co, carried := behindFakeDoor(t, new(fakeDoor))
-		move := func() []string {
-			moved, adopting := behindFakeDoor(t, new(fakeDoor))
-			for _, keep := range carried.Keeps(nil) {
-				require.NoError(t, adopting.Adopt(keep.Key[0], keep.Key[1:], keep.Value))
-			}
-			return moved.drawnBefore
-		}
-		co.Tx.levels.MayDraw(0, "ids")
-		require.Equal(t, []string{"ids"}, move())
-		co.endTransaction(true)
-		co.DiscardDraws()
-		require.Contains(t, carried.Keeps(nil), protocol.Keep{Key: []byte{resume.KeptDrawn}, Value: []byte("null")})
 	})
 }

@@ -29,7 +29,7 @@ BEGIN
     PERFORM zoneproof.set_config('zoneproof.outdated_draws', zoneproof.marks_of_draws(), true), zoneproof.set_config('zoneproof.leveled', leveled, true);
 END $$;
 
--- Takes and gives a list of names in JSON.
+-- Takes and gives a list of names in JSON. Only nodes of the previous release call it.
 CREATE OR REPLACE FUNCTION zoneproof.undrawn(secret bytea, names text) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
@@ -44,12 +44,10 @@ CREATE OR REPLACE FUNCTION zoneproof.require_new_draw(source oid) RETURNS oid
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
     outdated constant text := zoneproof.own_current_setting('zoneproof.outdated_draws', true);
-    earlier constant json := nullif(zoneproof.own_current_setting('zoneproof.drawn_before', true), '');
 BEGIN
-    IF earlier IS NOT NULL AND zoneproof.mark_of_draw(source) IS NULL THEN -- a handler would take PostgreSQL's error to mean that the session never drew
-        PERFORM zoneproof.refuse('currval and lastval are not supported for a value that an earlier transaction drew',
-            'Pass the result of nextval or of INSERT ... RETURNING as an argument.')
-        FROM json_array_elements_text(earlier) AS name WHERE source = 0 OR to_regclass(name) = source;
+    IF zoneproof.mark_of_draw(source) IS NULL THEN -- a handler would take PostgreSQL's error to mean that the session never drew
+        PERFORM zoneproof.refuse('currval and lastval are not supported unless this transaction has drawn the value on this shard',
+            'Pass the result of nextval or of INSERT ... RETURNING as an argument.');
     END IF;
     IF outdated <> '' IS NOT TRUE OR strpos(outdated, zoneproof.mark_of_draw(source)) = 0 THEN
         RETURN source;

@@ -1,10 +1,6 @@
 package sequence
 
-import (
-	"slices"
-
-	"zoneproof/internal/wire"
-)
+import "zoneproof/internal/wire"
 
 // Transaction is one transaction's dealings with its router's Levels. The zero value is ready.
 type Transaction struct {
@@ -15,48 +11,12 @@ type Transaction struct {
 	// Drawn lists the sequences from which it may have drawn, and TakesKeys says that it is now doing so for the Stock.
 	Drawn     []string
 	TakesKeys bool
-	// named has those of them whose names are known, unless a shard has since said that it has not.
-	named []namedDraw
 	// own is set once it may have set a sequence. Its levels then count for nobody else until it commits,
 	// since a rollback would give their Since and Resets to another setting.
 	own *Levels
 	// last is what own had before the latest DDL or setval. Each shard gets that once, before it runs that statement.
 	last *Levels
 }
-
-type namedDraw struct {
-	shard    int
-	sequence string
-}
-
-// Anywhere stands for the shard of a draw that none will deny.
-const Anywhere = -1
-
-// MayDraw comes before a statement that names some sequences.
-func (t *Transaction) MayDraw(shard int, sequences ...string) {
-	for _, name := range sequences {
-		if !slices.Contains(t.named, namedDraw{shard, name}) {
-			t.named = append(t.named, namedDraw{shard, name})
-		}
-	}
-}
-
-// NotDrawn takes a shard's word that the transaction has yet to draw from some there.
-func (t *Transaction) NotDrawn(shard int, sequences []string) {
-	t.named = slices.DeleteFunc(t.named, func(d namedDraw) bool { return d.shard == shard && slices.Contains(sequences, d.sequence) })
-}
-
-// Named yields the sequences that are left, some more than once.
-func (t *Transaction) Named(yield func(string) bool) {
-	for _, d := range t.named {
-		if !yield(d.sequence) {
-			return
-		}
-	}
-}
-
-// DiscardDraws is for DISCARD SEQUENCES.
-func (t *Transaction) DiscardDraws() { t.Drawn, t.named = nil, nil }
 
 // MaySet comes before DDL or a setval. The levels since the last must not count after it, since
 // it may give their name and their pair to another sequence or setting.

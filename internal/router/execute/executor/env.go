@@ -149,9 +149,6 @@ func StepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Has(effect.Draws) || (p.Tag == "COPY" && p.Has(effect.Writes)) {
 		flags |= wire.Draws
 	}
-	if p.Sequences != nil && p.Kind == plan.Query && !p.Has(effect.Defers) { // or else it may draw later
-		flags |= wire.AsksUndrawn
-	}
 	if p.Has(effect.DrawsUnnamed) {
 		flags |= wire.DrawsUnnamed
 	}

@@ -44,7 +44,7 @@ type Tx interface {
 	ExpectDraws(p *plan.Plan)
 	OutlastKeys()
 	MayHoldSequence(p *plan.Plan) bool
-	// DiscardDraws forgets from which sequences the session has drawn.
+	// DiscardDraws forgets from which sequences the transaction has drawn.
 	DiscardDraws()
 
 	// Obligations is for constraints that span shards.

@@ -197,7 +197,6 @@ func (s Runner) discard(p *plan.Plan, sql string) error {
 	if s.Tx.InBlock() {
 		return pgmsg.NewError(pgmsg.CodeActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
-	s.Co.DiscardDraws()
 	s.Names.DropStatements()
 	s.Names.CloseCursors()
 	return s.Co.Apply(p, sql)

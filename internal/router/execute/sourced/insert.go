@@ -219,11 +219,6 @@ func (w *write) insertCells() (last executor.Query, err error) {
 
 // writeDefaults writes out those of a VALUES list that must be computed with its cells.
 func (w *write) writeDefaults(stmt *pg.InsertStmt) error {
-	if w.readsDefaults {
-		if written, err := w.x.WriteReadingDefaults(stmt, w.ask); written == 0 || err != nil {
-			return cmp.Or(err, w.refusal)
-		}
-	}
 	whole := proto.CloneOf(stmt)
 	err := w.x.WriteSharedDraws(whole, w.ask)
 	if countDraws(whole) < maxCells {

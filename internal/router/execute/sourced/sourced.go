@@ -41,19 +41,11 @@ type write struct {
 	read effect.Set
 	// serials counts the calls of nextval for each row that stand for defaults.
 	serials int
-	// readsDefaults is set by RewriteWithDefaults.
-	readsDefaults bool
 }
 
 // Rewrite does a statement's reading and locking, and returns the one to run in its place. Paced is as for [limited.Lock].
 func Rewrite(s *executor.Env, st executor.Bound, refusal error, paced bool) (executor.Query, *limited.Pace, error) {
 	return (&write{s: s, refusal: refusal}).rewrite(st, paced)
-}
-
-// RewriteWithDefaults is for a VALUES list that would otherwise read its keys and its defaults at two moments. Its query computes both.
-// Any other code of the table reads as late as it would have.
-func RewriteWithDefaults(s *executor.Env, st executor.Bound, refusal error, paced bool) (executor.Query, *limited.Pace, error) {
-	return (&write{s: s, refusal: refusal, readsDefaults: true}).rewrite(st, paced)
 }
 
 func (w *write) rewrite(st executor.Bound, paced bool) (last executor.Query, pace *limited.Pace, err error) {

@@ -68,7 +68,7 @@ func (w *write) vetWriting(sql string) error {
 	switch {
 	case err != nil:
 		return err
-	case !w.readsDefaults && (p.Has(effect.SharesSnapshot) || p.Has(effect.Unsharded) && p.Has(effect.HookUsesTables)):
+	case p.Has(effect.SharesSnapshot) || p.Has(effect.Unsharded) && p.Has(effect.HookUsesTables):
 		return w.refuse(writingHint)
 	case w.read.Meets(readingStart) && p.Effects.Meets(readingStart):
 		return w.refuse(startHint)
