@@ -121,7 +121,7 @@ func TestNothingPassesToTheNextClient(t *testing.T) {
 		require.Equal(t, "(other,1MB,on,alice,1,1,1)", b.value(state))
 		b.must(reset)
 		require.Equal(t, clean, b.value(state))
-		requireState(t, "55000", b.exec("SELECT lastval()"))
+		requireState(t, "0A000", b.exec("SELECT lastval()"))
 	}
 	require.NoError(t, b.conn.ExecPrepared(t.Context(), "kept", nil, nil, nil).Read().Err)
 }

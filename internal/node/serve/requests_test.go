@@ -134,7 +134,7 @@ func TestNoSessionStatePassesBetweenStreams(t *testing.T) {
 			(SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'), (SELECT count(*) FROM pg_cursors WHERE name = 'c'),
 			(SELECT count(*) FROM pg_listening_channels()))`))
 		require.Equal(t, []string{"UTC 0 0 0"}, state.rows, name)
-		n.begin().send(wire.Commit, query("SELECT currval('q')")).expectError("55000")
+		n.begin().send(wire.Commit, query("SELECT currval('q')")).expectError("0A000")
 	}
 	require.Equal(t, pid, n.must(query("SELECT pg_backend_pid()")).rows, "one backend served them all")
 }

@@ -40,13 +40,13 @@ func TestATameDrawIsHiddenFromTheNextClient(t *testing.T) {
 	n := startShop(t, 1)
 	for _, end := range []wire.End{wire.Commit, wire.Rollback} {
 		n.begin().do(end, order())
-		n.begin().send(wire.Commit, query("SELECT lastval()")).expectError("55000")
+		n.begin().send(wire.Commit, query("SELECT lastval()")).expectError("0A000")
 
 		x := n.begin(block)
 		x.do(wire.Stay, write("INSERT INTO orders (id) VALUES (-1) ON CONFLICT DO NOTHING"))
 		x.do(wire.Stay, query("SELECT receipt FROM orders")) // it passes the gate
 		x.do(end)
-		n.begin().send(wire.Commit, query("SELECT currval('orders_receipt_seq')")).expectError("55000")
+		n.begin().send(wire.Commit, query("SELECT currval('orders_receipt_seq')")).expectError("0A000")
 	}
 	x := n.begin(block)
 	drawn := x.do(wire.Stay, write("INSERT INTO orders DEFAULT VALUES RETURNING id")).rows
