@@ -1,10 +1,12 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"log/slog"
 	"maps"
 	"math"
@@ -19,7 +21,6 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/ledger"
 	"zoneproof/internal/postgres/relfile"
-	"zoneproof/internal/terse"
 	"zoneproof/internal/wal"
 )
 
@@ -29,9 +30,11 @@ import (
 type Pins struct {
 	path func(name string) string
 	log  *slog.Logger
-	// most bounds the pins. From many on, it reads the disk to free some, and doesn't wait for a scrub.
+	// most bounds the pins, and the pages that they hold. From many on, it reads the disk to free some, and doesn't wait for a scrub.
 	many, most    int
 	work, crowded chan struct{}
+	// footprint belongs to Run.
+	footprint footprint
 
 	mu    sync.Mutex
 	files map[wal.File]map[uint32]*pin
@@ -47,18 +50,25 @@ type pin struct {
 	block uint32
 	// changed is the end of the page's last change, or zero once the pin is given up. Pins.mu guards it.
 	changed wal.LSN
-	// mapping belongs to Run.
+	// mapping, and holds, which has all of the page's folio, belong to Run.
 	mapping unsafe.Pointer
+	holds   extent
 }
 
 // roomToThin is for the pages that change while the disk is read.
 const roomToThin = 1 << 14
 
-var errCrowded = errors.New("more pages have changed than may be locked")
+var (
+	errCrowded = errors.New("more pages have changed than may be locked")
+	errDirty   = errors.New("the page's folio is too large to be locked before it is written")
+)
 
 // NewPins takes a function that gives paths within the data. Nothing is locked until Run.
 func NewPins(path func(name string) string, most int, log *slog.Logger) *Pins {
-	return &Pins{path: path, log: log, many: max(most/2, most-roomToThin), most: most, work: make(chan struct{}, 1), crowded: make(chan struct{}, 1), files: map[wal.File]map[uint32]*pin{}}
+	return &Pins{
+		path: path, log: log, many: max(most/2, most-roomToThin), most: most, work: make(chan struct{}, 1), crowded: make(chan struct{}, 1),
+		footprint: footprint{holders: map[extent]*[folioPages]uint16{}}, files: map[wal.File]map[uint32]*pin{},
+	}
 }
 
 // Changed implements ledger.Watcher. It waits for no disk. Bulk writes give way, since PostgreSQL or the
@@ -186,7 +196,7 @@ func (p *Pins) takeDue() (due []*pin) {
 	return due
 }
 
-// settle returns the pins whose pages a replica has yet to add to their files.
+// settle returns the pins that must wait: for a replica to add their pages to their files, or for their folios to be written.
 func (p *Pins) settle(pins []*pin) (early []*pin) {
 	for len(pins) > 0 {
 		var err error
@@ -194,16 +204,18 @@ func (p *Pins) settle(pins []*pin) (early []*pin) {
 		switch pins = pins[max(len(run), 1):]; {
 		case len(run) > 0:
 			run, err = p.lock(run)
-		case held.mapping != nil && p.lastChange(held) == 0:
-			held.mapping, err = nil, unix.MunmapPtr(held.mapping, relfile.PageBytes)
-		}
-		if errors.Is(err, fs.ErrNotExist) {
 			early = append(early, run...)
-		} else if err != nil {
+		case held.mapping != nil && p.lastChange(held) == 0:
+			err = p.unlock(held)
+		}
+		if err != nil {
 			p.mu.Lock()
 			p.missed = err
 			p.mu.Unlock()
 		}
+	}
+	if p.footprint.pages > p.many {
+		chans.Signal(p.crowded)
 	}
 	return early
 }
@@ -225,34 +237,71 @@ func (p *Pins) firstRun(pins []*pin) []*pin {
 	return pins
 }
 
-// lock maps no more than a run's pages, since the kernel would lock their neighbours too. It returns those that it has left.
-func (p *Pins) lock(run []*pin) (left []*pin, _ error) {
+// lock maps no more than a run's pages, since the kernel would lock their neighbours too. It returns those that must wait.
+func (p *Pins) lock(run []*pin) (early []*pin, _ error) {
 	path, offset := p.locate(run[0])
 	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return run, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return run, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer func() { _ = unix.Close(file) }()
 	size, err := unix.Seek(file, 0, io.SeekEnd)
 	count := min(int((size-offset)/relfile.PageBytes), len(run))
 	if err != nil || count <= 0 {
-		return run, errors.Join(err, fs.ErrNotExist)
+		return run, err
 	}
-	lead := offset % int64(os.Getpagesize())
-	length := uintptr(int(lead) + count*relfile.PageBytes)
-	start, err := unix.MmapPtr(file, offset-lead, nil, length, unix.PROT_READ, unix.MAP_SHARED)
+	lead := int(offset % int64(os.Getpagesize()))
+	length := uintptr(lead + count*relfile.PageBytes)
+	start, err := unix.MmapPtr(file, offset-int64(lead), nil, length, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return run, os.NewSyscallError("mmap", err)
+		return nil, os.NewSyscallError("mmap", err)
 	}
 	mapping := unsafe.Slice((*byte)(start), length)
-	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // it only saves reading ahead
-	if err := unix.Mlock(mapping); err != nil {
-		return run, errors.Join(os.NewSyscallError("mlock", err), unix.MunmapPtr(start, length))
-	}
+	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // so that a page that is not cached comes alone
 	for i, held := range run[:count] {
-		held.mapping = unsafe.Add(start, i*relfile.PageBytes)
+		page := mapping[i*relfile.PageBytes:][:lead+relfile.PageBytes]
+		if refusal := p.lockPage(file, held, page); refusal != nil {
+			_ = unix.MunmapPtr(unsafe.Pointer(&page[0]), uintptr(len(page))) // it holds nothing
+			if errors.Is(refusal, errDirty) {
+				early = append(early, held)
+			} else {
+				err = refusal
+			}
+		}
 	}
-	return run[count:], terse.Choose(count < len(run), fs.ErrNotExist, nil)
+	return append(early, run[count:]...), err
+}
+
+// lockPage keeps the footprint within most, of which a quarter may go to pages that only share a pin's folio.
+func (p *Pins) lockPage(file int, held *pin, mapping []byte) error {
+	holds := extent{held.file, held.block, 1}
+	if p.footprint.has(holds) {
+		holds = holds.widen(p.footprint.has) // to split that folio now would unlock the other pin
+	} else {
+		holds = split(file, holds, mapping)
+	}
+	growth := p.footprint.growth(holds)
+	if pages := p.footprint.pages + growth; growth > 1 && pages > min(p.most, p.footprint.locks+p.most/4) {
+		startCleaning(file, holds)
+		return errDirty
+	} else if pages > p.most {
+		return errCrowded
+	}
+	if err := unix.Mlock(mapping); err != nil {
+		return os.NewSyscallError("mlock", err)
+	}
+	held.mapping, held.holds = unsafe.Pointer(&mapping[0]), holds
+	p.footprint.add(holds)
+	return nil
+}
+
+func (p *Pins) unlock(held *pin) error {
+	mapping := held.mapping
+	held.mapping = nil
+	p.footprint.remove(held.holds)
+	return unix.MunmapPtr(mapping, relfile.PageBytes)
 }
 
 // thin frees the pages whose last change is on the disk, whenever there are many.
@@ -263,26 +312,47 @@ func (p *Pins) thin(ctx context.Context) {
 	}
 	defer buffer.free()
 	for chans.Sleep(ctx, time.Second) && chans.Await(ctx, p.crowded) {
-		for _, held := range p.all() {
-			path, offset := p.locate(held)
-			if changed := p.lastChange(held); changed != 0 && ctx.Err() == nil && isOnDisk(path, offset, changed, buffer.page(0)) {
-				p.release(held, changed)
-			}
+		for pins := range p.byFile() {
+			p.thinFile(ctx, pins, buffer.page(0))
 		}
 	}
 }
 
-// isOnDisk asks the cache first, which spares the disk if PostgreSQL has yet to write the page.
-func isOnDisk(path string, offset int64, changed wal.LSN, page relfile.Page) bool {
+// byFile groups the pins by the files that have their pages.
+func (p *Pins) byFile() iter.Seq[[]*pin] {
+	type part struct {
+		file   wal.File
+		number uint32
+	}
+	files := map[part][]*pin{}
+	for _, held := range p.all() {
+		file := part{held.file, held.block / relfile.FilePages}
+		files[file] = append(files[file], held)
+	}
+	return maps.Values(files)
+}
+
+// thinFile asks the cache first, which spares the disk if PostgreSQL has yet to write a page.
+func (p *Pins) thinFile(ctx context.Context, pins []*pin, page relfile.Page) {
 	const lsnBytes = 8
+	path, _ := p.locate(pins[0])
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return
 	}
 	defer func() { _ = file.Close() }()
-	if _, err := file.ReadAt(page[:lsnBytes], offset); err != nil || page.LSN() < changed {
-		return false
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) // it only saves reading ahead
+	slices.SortFunc(pins, func(a, b *pin) int { return cmp.Compare(a.block, b.block) })
+	for _, held := range pins {
+		offset, changed := int64(held.block%relfile.FilePages)*relfile.PageBytes, p.lastChange(held)
+		if changed == 0 || ctx.Err() != nil {
+			continue
+		}
+		if _, err := file.ReadAt(page[:lsnBytes], offset); err != nil || page.LSN() < changed {
+			continue
+		}
+		if _, err := readDisk(path, offset, page); err == nil && page.LSN() >= changed {
+			p.release(held, changed)
+		}
 	}
-	_, err = readDisk(path, offset, page)
-	return err == nil && page.LSN() >= changed
 }
