@@ -3,11 +3,13 @@ package postgres_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
 	"strconv"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/node/ledger"
@@ -275,4 +277,37 @@ func TestCopyInheritsItsLeadersLedger(t *testing.T) {
 	require.ErrorContains(t, replica.ledger.Inherit(r.ctx, bytes.NewReader(sent.Bytes()[:sent.Len()-1]), reached), "checksum")
 	require.NoError(t, replica.ledger.Inherit(r.ctx, &sent, reached))
 	require.ErrorIs(t, replica.scrub(replica.follow), scrub.ErrStale)
+}
+
+// The ledger knows of every other page, so the rest must be sown.
+func TestFirstScrubReadsEachPageOnce(t *testing.T) {
+	p, _ := newShard(t, 0, quiet) // not in parallel, since it counts the reads of the whole process
+	const pages = 6000
+	p.value(fmt.Sprintf("CREATE TABLE public.h WITH (fillfactor = 10) AS SELECT k, repeat('x', 500) FROM generate_series(1, %d) k", pages))
+	p.value("VACUUM FREEZE public.h")
+	p.value("CHECKPOINT")
+	s := p.keep(func(fault error) { t.Error(fault) })
+	s.check()
+	s.value("UPDATE public.h SET k = k WHERE k % 2 = 0")
+	s.value("CHECKPOINT")
+	s.check()
+	read := func() uint64 {
+		self, err := procfs.Self()
+		require.NoError(t, err)
+		counts, err := self.IO()
+		require.NoError(t, err)
+		return counts.RChar
+	}
+	before := read()
+	require.NoError(t, s.scrub(s.check))
+	require.Less(t, read()-before, uint64(pages*relfile.PageBytes*3/2))
+	require.True(t, s.ledger.State().Seeded)
+
+	for _, block := range []int64{pages - 2, pages - 1} {
+		path := s.evict("public.h")
+		sound := s.read(path)[block*relfile.PageBytes:]
+		s.blank(block)
+		require.ErrorIs(t, s.scrub(s.check), scrub.ErrStale)
+		s.overwrite(path, block*relfile.PageBytes, sound)
+	}
 }

@@ -5,6 +5,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ type pass struct {
 	buffer buffer
 	// only, if set, picks the blocks of the relation at hand.
 	only func(block uint32) bool
+	// whole has it read all of each chunk, and got is how many pages the last one had.
+	whole bool
+	got   int
 	// owed is how long it has yet to pause for what it has read.
 	owed time.Duration
 	// paused is when it last did. A run of short reads keeps all else off the thread.
@@ -80,18 +84,17 @@ func (p *pass) all(ctx context.Context) error {
 		return err
 	}
 	var unread error
-	for file, length := range p.Ledger.Lengths() {
-		err := p.relation(ctx, file, 0, length)
-		if errors.Is(err, ErrStale) || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
-		} else if err != nil {
-			unread = err
+	left := p.Ledger.Lengths()
+	if state := p.Ledger.State(); p.After == 0 && !state.Seeded {
+		unread = p.sow(ctx, state.Since, left)
+	}
+	for file, length := range left {
+		if errors.Is(unread, ErrStale) || ctx.Err() != nil {
+			break
 		}
+		unread = cmp.Or(p.relation(ctx, file, 0, length), unread)
 	}
-	if state := p.Ledger.State(); unread == nil && p.After == 0 && !state.Seeded {
-		return p.sow(ctx, state.Since)
-	}
-	return unread
+	return errors.Join(unread, ctx.Err())
 }
 
 // read is readDisk within the data directory, at the scrub's pace.
@@ -189,9 +192,7 @@ func (p *pass) relation(ctx context.Context, file wal.File, from, to uint32) err
 		if !slices.ContainsFunc(entries[:], func(entry ledger.Entry) bool { return entry.Binds() && entry.LSN() > p.After }) {
 			continue
 		}
-		err := p.examine(ctx, ledger.Path(file), func(redo wal.LSN, settle func() error) (string, error) {
-			return p.chunk(ctx, file, first, redo, settle)
-		})
+		err := p.examineChunk(ctx, file, first)
 		if errors.Is(err, errUnlisted) {
 			return nil
 		} else if err != nil {
@@ -199,6 +200,12 @@ func (p *pass) relation(ctx context.Context, file wal.File, from, to uint32) err
 		}
 	}
 	return nil
+}
+
+func (p *pass) examineChunk(ctx context.Context, file wal.File, first uint32) error {
+	return p.examine(ctx, ledger.Path(file), func(redo wal.LSN, settle func() error) (string, error) {
+		return p.chunk(ctx, file, first, redo, settle)
+	})
 }
 
 // chunk is a look. A page with a bad checksum may be a torn reading, and gives a query an error and no wrong row.
@@ -235,20 +242,24 @@ func (p *pass) readDue(ctx context.Context, file wal.File, first uint32, entries
 	const longestGap = 8
 	isTable := false
 	for from := 0; from < len(entries); from++ {
-		if !p.isDue(entries[from], redo) {
+		if !p.whole && !p.isDue(entries[from], redo) {
 			continue
 		}
 		last := from
 		for next := from + 1; next < min(len(entries), last+longestGap); next++ {
-			if p.isDue(entries[next], redo) {
+			if p.whole || p.isDue(entries[next], redo) {
 				last = next
 			}
 		}
 		name, offset := ledger.Locate(file, "", first+uint32(from))
-		if _, err := p.read(ctx, name, offset, p.buffer.pages(from, last+1)); err != nil {
+		var err error
+		if p.got, err = p.read(ctx, name, offset, p.buffer.pages(from, last+1)); err != nil {
 			return err
 		}
-		isTable, from = isTable || p.buffer.page(from).IsHeap(), last
+		for i := from; i <= last; i++ {
+			isTable = isTable || p.isDue(entries[i], redo) && p.buffer.page(i).IsHeap()
+		}
+		from = last
 	}
 	maps := p.buffer.pages(ledger.ChunkPages, ledger.ChunkPages+mapPages)
 	if !isTable {

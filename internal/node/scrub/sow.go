@@ -2,15 +2,16 @@ package scrub
 
 import (
 	"context"
+	"errors"
 
 	"zoneproof/internal/node/ledger"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
 )
 
-// sow gives the ledger the pages that are older than itself, as this disk has them. Until
-// a checkpoint has begun after since, it leaves that to a later scrub.
-func (p *pass) sow(ctx context.Context, since wal.LSN) error {
+// sow gives the ledger the pages that are older than itself, as this disk has them. It scrubs each relation in the same
+// reading, and takes it out of left. Until a checkpoint has begun after since, it leaves the sowing to a later scrub.
+func (p *pass) sow(ctx context.Context, since wal.LSN, left map[wal.File]uint32) error {
 	start, _, err := p.Postgres.Data.ReplayStart()
 	if err != nil || start.LSN < since {
 		return err
@@ -23,15 +24,11 @@ func (p *pass) sow(ctx context.Context, since wal.LSN) error {
 		return err
 	}
 	for _, name := range contents.Files {
-		file, ok := ledger.FileAt(name)
-		for first, pages := uint32(0), ledger.ChunkPages; ok && pages == ledger.ChunkPages; first += ledger.ChunkPages {
-			name, offset := ledger.Locate(file, "", first)
-			if pages, err = p.read(ctx, name, offset, p.buffer.pages(0, ledger.ChunkPages)); err != nil {
+		if file, ok := ledger.FileAt(name); ok {
+			if sown, err := p.sowRelation(ctx, file, left[file], start.LSN); !sown {
 				return err
 			}
-			if !p.Ledger.Sow(ctx, file, first, p.seeds(first, pages), start.LSN) {
-				return ctx.Err()
-			}
+			delete(left, file)
 		}
 	}
 	for first := contents.Oldest - contents.Oldest%relfile.StatusesPerPage; first < contents.Ended; first += relfile.StatusesPerPage {
@@ -46,6 +43,20 @@ func (p *pass) sow(ctx context.Context, since wal.LSN) error {
 	}
 	p.Ledger.NoteSown(ctx, since)
 	return nil
+}
+
+// sowRelation reads to the end of the file, or to the ledger's length if that is more.
+func (p *pass) sowRelation(ctx context.Context, file wal.File, length uint32, redo wal.LSN) (sown bool, _ error) {
+	p.whole = true
+	defer func() { p.whole = false }()
+	for first := uint32(0); first == 0 || p.got == ledger.ChunkPages || first < length; first += ledger.ChunkPages {
+		if err := p.examineChunk(ctx, file, first); errors.Is(err, errUnlisted) {
+			break
+		} else if err != nil || !p.Ledger.Sow(ctx, file, first, p.seeds(first, p.got), redo) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func (p *pass) seeds(first uint32, pages int) []ledger.Entry {
