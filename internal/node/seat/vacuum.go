@@ -30,7 +30,7 @@ func (s *Seat) catchUpVacuum(ctx context.Context, server *postgres.Server) {
 			continue
 		}
 		if err == nil {
-			err = server.VacuumAll(ctx)
+			err = server.CatchUpVacuum(ctx)
 		}
 		if err == nil || ctx.Err() != nil {
 			return

@@ -57,7 +57,7 @@ func TestAnIndexsFunctionChangesNothingUnderAutovacuum(t *testing.T) {
 	n.value("SELECT pg_reload_conf()")
 	const analyzed = " > 0 FROM pg_stat_user_tables WHERE relname = 't'"
 	n.awaitValue("t", "SELECT autoanalyze_count"+analyzed)
-	require.NoError(t, n.pg.Server.VacuumAll(t.Context()))
+	require.NoError(t, n.pg.Server.CatchUpVacuum(t.Context()))
 	n.awaitValue("t", "SELECT analyze_count"+analyzed)
 	require.Equal(t, "t", n.value(hasPassword))
 }
