@@ -101,7 +101,7 @@ func (s *Seat) Report() wire.Report {
 	case s.primary != nil:
 		report.Why = cmp.Or(report.Why, "elected, and waiting for a proven replica to flush the epoch's first record")
 	default:
-		report.Why = cmp.Or(report.Why, "catching up with the primary, or being promoted")
+		report.Why = cmp.Or(s.replica.shut(), report.Why, "catching up with the primary, or being promoted")
 	}
 	report.Libraries, report.Misfit = s.conditions.libraries.Versions, s.conditions.libraries.Misfit() != nil
 	if strangers := s.strangers(); len(strangers) > 0 {
