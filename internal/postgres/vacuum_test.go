@@ -45,5 +45,7 @@ func TestNewPrimaryVacuumsWhatIsDueAndNoMore(t *testing.T) {
 
 	// A wraparound goes by pg_class, and needs no counts.
 	next.value(`DO $$ BEGIN SET synchronous_commit = off; FOR i IN 0..100000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END $$`)
-	next.eventually(func() bool { return next.value("SELECT age(relfrozenxid) < 100000 FROM pg_class WHERE relname = 'few_dead'") == "t" })
+	next.eventually(func() bool {
+		return next.value("SELECT age(relfrozenxid) < 100000 FROM pg_class WHERE relname = 'few_dead'") == "t"
+	})
 }

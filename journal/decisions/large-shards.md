@@ -11,7 +11,7 @@ The kernel killed a seat after a reboot, and again after a restore, while it had
 | Option | Result |
 |---|---|
 | Count 2 MB for each stretch that a pin touches | A true bound, but the default allows 192 scattered pins, where that shard had 30,000 or more. Nearly every page would go without. Not built. |
-| Only split the folio, with `MADV_COLD` on a part of it | A dirty folio refuses, and no call says so. A checkpoint dirties thousands. |
+| Only split the folio, with `MADV_COLD` on a part of it | A dirty folio refuses, and no call says so. One written page makes a whole folio dirty. |
 | Prove each split, by dropping a neighbouring page and asking `mincore` | A shard that fits in memory would then read its disk for each pin. Not built. |
 | **Split, and count what `cachestat` shows to be dirty around the page** | Chosen. |
 
