@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"strconv"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/node/ledger"
 	"zoneproof/internal/node/scrub"
@@ -281,7 +283,8 @@ func TestCopyInheritsItsLeadersLedger(t *testing.T) {
 
 // The ledger knows of every other page, so the rest must be sown.
 func TestFirstScrubReadsEachPageOnce(t *testing.T) {
-	p, _ := newShard(t, 0, quiet) // not in parallel, since it counts the reads of the whole process
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
 	const pages = 6000
 	p.value(fmt.Sprintf("CREATE TABLE public.h WITH (fillfactor = 10) AS SELECT k, repeat('x', 500) FROM generate_series(1, %d) k", pages))
 	p.value("VACUUM FREEZE public.h")
@@ -291,8 +294,12 @@ func TestFirstScrubReadsEachPageOnce(t *testing.T) {
 	s.value("UPDATE public.h SET k = k WHERE k % 2 = 0")
 	s.value("CHECKPOINT")
 	s.check()
+	runtime.LockOSThread() // whose reads are counted
+	defer runtime.UnlockOSThread()
 	read := func() uint64 {
-		self, err := procfs.Self()
+		tasks, err := procfs.NewFS("/proc/self/task")
+		require.NoError(t, err)
+		self, err := tasks.Proc(unix.Gettid())
 		require.NoError(t, err)
 		counts, err := self.IO()
 		require.NoError(t, err)
@@ -300,7 +307,7 @@ func TestFirstScrubReadsEachPageOnce(t *testing.T) {
 	}
 	before := read()
 	require.NoError(t, s.scrub(s.check))
-	require.Less(t, read()-before, uint64(pages*relfile.PageBytes*3/2))
+	require.InEpsilon(t, pages*relfile.PageBytes, read()-before, 0.5)
 	require.True(t, s.ledger.State().Seeded)
 
 	for _, block := range []int64{pages - 2, pages - 1} {
