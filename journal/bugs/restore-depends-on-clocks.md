@@ -14,8 +14,11 @@ While the storage is away, the primary notes the durable position and the agreed
 
 **A wrong first version** took the agreed time as it was. That counts the last round trip in, so after a pause of the machine it would have postdated commits by true clocks. It is now bounded by the round that follows. It also trusted [the faster of two clocks](replicas-clock-postdated-commits.md).
 
-**Still open.** Two wrong clocks in one shard, or one in an outage whose last primary was restarted or away meanwhile, since marks are kept only in memory. A seat that has heard only one peer corrects nothing.
-And the order of two separate transactions that are closer than the clocks' difference.
+**The tear** remained under two wrong clocks in one shard, or one in an outage whose last primary was restarted or away meanwhile. Commits across shards now log their [causes](../decisions/backups.md#causes),
+by which a plan proves that it has read enough. If it has not, it reads more, or refuses.
+
+**Still open.** Causes tell nothing of commits from before a span, or from before the upgrade. For a moment that is closer to those than the clocks' error, a tear is still possible. No test shows that.
+Such clocks also move the moment itself. And a restore doesn't keep the order of two separate transactions that are closer than the clocks' difference.
 
 **Why no fix is possible for that order.** Let A commit on one shard and B on another, through two routers, with no message between the two sides meanwhile. Say that A is dated just before the moment, and B just after it.
 
@@ -28,4 +31,4 @@ Two wrong clocks of three are the same case: they are what one wrong clock would
 
 **Cost.** An outage leaves up to 2,048 more chunks.
 
-**Tests.** `TestACommitCountsAsNoEarlierThanTheSeatsAgreed` and `TestWALIsDatedWhileTheStorageIsAway`. `TestARestoreHasNoCommitWithoutAnEarlierOne` is expected to fail.
+**Tests.** `TestARestoreIsWholeOrRefusedWhateverTheClocksSay`, `TestNoTornCutPassesForWholeWhateverWasRead`, `TestACommitCountsAsNoEarlierThanTheSeatsAgreed` and `TestWALIsDatedWhileTheStorageIsAway`. `TestARestoreHasNoCommitWithoutAnEarlierOne` is expected to fail.

@@ -101,6 +101,39 @@ when cuts were not moved back, and also when entries were not added. It did not 
 
 A moment just after a gap is refused if a part that is still prepared then was prepared before the gap ended, and no shard shows how it ended.
 
+## Causes
+
+The proof above needs S only to know that the plan has read enough. Two wrong clocks in one shard break that bound, and [a restore was torn](../bugs/restore-depends-on-clocks.md): it had a commit whose prepare lay past the WAL that it read,
+or a prepare whose commit lay before it.
+
+| Option | Verdict |
+|---|---|
+| Count the parts in the transaction's name | It finds a missing part only if another is read. With an error of a minute, neither is |
+| Read each span whole | Exact, but days of WAL for every plan |
+| A running sum on each shard, which cancels over a whole transaction | It needs a common start, which gaps, vouches and older primaries each take away |
+| Keep all the positions in the decision's row, and send them to each part | A decision must work before the shard is migrated, and DDL would send each of N shards N positions |
+| Log positions, and keep their running maximum in each chunk's preface | **Chosen.** One that is missing only makes the check weaker, so releases can mix |
+
+Before it proposes to commit, the coordinator takes its [sighting](sightings.md) of each other participant, which covers that part's prepare. The deciding shard logs those as a message, and then the decision.
+Whichever router commits another part has had the decision from that shard, so its sighting there covers the decision. The part's shard logs that, and then the commit.
+Each message costs one local statement and about 100 bytes of WAL, with no flush or round trip between machines. A commit on one shard pays nothing.
+
+**Proof.** Take a place on each shard. Gather the causes before those, and then the causes before the places that these name. Call the result P. For a commit before one of the first places, the first round has the decision, or the commit follows that on its own shard.
+So P is past every prepare of its transaction. A preface has the maximum of all causes before it, so P needs only the excerpts. The plan settles the cuts as above, and then requires:
+
+1. For the last commit within each cut, P is within what was read. So each prepare of a transaction that commits within a cut was read, or lies before its excerpt and so within its cut.
+2. For the start of each excerpt, every prepare that was read, or was open there, and lies before P, belongs to a transaction with a known end: a rollback, or a commit that was read and is within a cut.
+
+Let T have a commit within a cut. If any such commit was read, then by 1 every prepare of T beyond a cut was read too, and the retreat would have dropped that commit. So all its prepares are within the cuts, and those still open are committed.
+Otherwise its commits within the cuts all lie before the excerpts. By 1 and 2, none of its prepares was read or is open, so every part had committed before its excerpt. If T has no commit within a cut, all its parts are rolled back. No step uses a date.
+
+If either fails, the plan reads twice as far on both sides, and tries again. It refuses if P is past the end of a shard's backups, or once it has read everything. With clocks within S, both hold at the first try, but for a moment within S of the backups' end.
+
+**Vouches.** A cause is an epoch and a position. One that a vouch has lost counts as the end of what the shard kept of that epoch, so the tear that the operator accepted bars no later moment.
+That needs the new epoch to be above the lost ones, which a vouch ensures for those that its router knows of. Otherwise restores are refused until the shard has passed that epoch.
+
+**What it can't see.** A span begins with no causes, and earlier releases log and keep none. For those commits the bound S is still all there is.
+
 ## A new identity
 
 A restored shard is founded like an empty one, by whichever seat wins the first election, and the other two copy it. Its log is reset to the founding epoch, so elections need to know nothing of restores.

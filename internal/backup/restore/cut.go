@@ -19,6 +19,9 @@ type step struct {
 type excerpt struct {
 	steps []step
 	cut   wal.LSN
+	// causes open with all that the shard had before the excerpt, and end is how far it was read.
+	causes []cause
+	end    wal.LSN
 }
 
 // retreat moves cuts back until none has a commit of a transaction whose Prepare another lacks.

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -25,6 +27,9 @@ const (
 // Ended says that this shard's own part is not prepared. A decision may then have
 // been dropped already, so no new one can be to commit.
 func Decide(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) (commit, ended bool, err error) {
+	if err := logCauses(ctx, conn, d); err != nil {
+		return false, false, err
+	}
 	// DO NOTHING would return no row to the loser of a race. RETURNING looks at the part
 	// while the new row keeps every other decision waiting.
 	row, err := queryRow(ctx, conn, `
@@ -42,6 +47,18 @@ func Decide(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) (commit, 
 		return false, false, fmt.Errorf("decide %q: %w", d.GID, err)
 	}
 	return string(row[0]) == "t", string(row[1]) == "t", nil
+}
+
+// logCauses needs no flush of its own, since the commit that follows has one.
+func logCauses(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) error {
+	if len(d.Causes) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(d.Causes) // numbers always encode
+	if _, err := query(ctx, conn, "SELECT pg_catalog.pg_logical_emit_message(false, $1, $2::pg_catalog.text)", wal.CausesPrefix, string(text)); err != nil {
+		return fmt.Errorf("log the causes of %q: %w", d.GID, err)
+	}
+	return nil
 }
 
 // Sweeper drops the decisions to abort that nobody can need. The zero value is ready.
@@ -108,6 +125,9 @@ func Forget(ctx context.Context, conn *pgconn.PgConn, gid string) error {
 // Finish commits or rolls back a prepared transaction. One that doesn't exist
 // counts as finished. It waits for one that another backend is working on.
 func Finish(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) error {
+	if err := logCauses(ctx, conn, d); err != nil {
+		return err
+	}
 	gid, err := conn.EscapeString(d.GID)
 	if err != nil {
 		return fmt.Errorf("finish %q: %w", d.GID, err)

@@ -68,7 +68,8 @@ func (tx *Transaction) complete(ctx context.Context, aborted chan<- wire.Fate, a
 	decider := tx.fleet.shard(tx.participants[0])
 	proposals := 0
 	stop.At(stop.AfterPrepare)
-	answer, err := decider.insistCounting(ctx, wire.Call{Decide: &wire.Decision{GID: tx.GID, Commit: true}}, &proposals)
+	proposal := wire.Decision{GID: tx.GID, Commit: true, Causes: tx.fleet.causes(tx.participants[1:]...)}
+	answer, err := decider.insistCounting(ctx, wire.Call{Decide: &proposal}, &proposals)
 	decision := wire.Decision{GID: tx.GID, Commit: answer.Fate == wire.Applied, Stamp: tx.Stamp}
 	switch {
 	case err != nil:
@@ -80,7 +81,7 @@ func (tx *Transaction) complete(ctx context.Context, aborted chan<- wire.Fate, a
 		aborted <- wire.NotApplied
 	}
 	stop.At(stop.AfterDecision)
-	durable := tx.finish(ctx, decision)
+	durable := tx.finish(ctx, decider, decision)
 	if ctx.Err() != nil {
 		return
 	}
@@ -98,23 +99,41 @@ func (tx *Transaction) Abort(ctx context.Context) {
 	finished := make(chan struct{})
 	tx.fleet.spawn(func(ctx context.Context) {
 		defer close(finished)
-		tx.finish(ctx, wire.Decision{GID: tx.GID})
+		tx.finish(ctx, tx.fleet.shard(tx.participants[0]), wire.Decision{GID: tx.GID})
 	})
 	chans.SleepUnless(ctx, abortWait, finished)
 }
 
 // finish returns when every participant has finished, or ctx has ended.
-func (tx *Transaction) finish(ctx context.Context, decision wire.Decision) []wal.LSN {
+func (tx *Transaction) finish(ctx context.Context, decider *shard, decision wire.Decision) []wal.LSN {
 	durable := make([]wal.LSN, len(tx.participants))
 	var finishing sync.WaitGroup
 	for i, index := range tx.participants {
 		finishing.Go(func() {
-			answer, _ := tx.fleet.shard(index).insist(ctx, wire.Call{Finish: &decision})
+			answer, _ := tx.fleet.shard(index).finish(ctx, decider.index, decision)
 			durable[i] = answer.Durable
 		})
 	}
 	finishing.Wait()
 	return durable
+}
+
+// causes covers all that this router has heard to be durable on some shards (rule 25).
+func (f *Fleet) causes(shards ...int) wal.Causes {
+	causes := wal.Causes{}
+	for _, index := range shards {
+		seen := f.shard(index).sighting.Load().value()
+		causes[index] = wal.Position{Epoch: seen.Epoch, LSN: seen.Durable}
+	}
+	return causes
+}
+
+// finish ends the shard's part. To commit it, this router must have had the decision from the shard that made it.
+func (s *shard) finish(ctx context.Context, decider int, decision wire.Decision) (wire.Answer, error) {
+	if decision.Commit && s.index != decider {
+		decision.Causes = s.fleet.causes(decider)
+	}
+	return s.insist(ctx, wire.Call{Finish: &decision})
 }
 
 // decide proposes a decision, and returns the one that is recorded.
@@ -176,7 +195,7 @@ func (f *Fleet) settle(ctx context.Context, o orphan) error {
 	if o.leftover {
 		return f.forget(ctx, o.shard, decision)
 	}
-	if _, err = o.shard.insist(ctx, wire.Call{Finish: &decision}); err == nil {
+	if _, err = o.shard.finish(ctx, decider, decision); err == nil {
 		f.config.Log.Info("settled a prepared transaction", "shard", o.shard.index, "gid", o.gid, "commit", decision.Commit)
 	}
 	return err
@@ -196,7 +215,7 @@ func (f *Fleet) forget(ctx context.Context, decider *shard, decision wire.Decisi
 	for shard := range shards {
 		everywhere.participants = append(everywhere.participants, shard)
 	}
-	if everywhere.finish(ctx, decision); ctx.Err() != nil {
+	if everywhere.finish(ctx, decider, decision); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	_, err = decider.insist(ctx, wire.Call{Forget: &decision})

@@ -1,7 +1,10 @@
 package fleet_test
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,6 +22,8 @@ type ledger struct {
 	mu       sync.Mutex
 	recorded *bool
 	steps    []string
+	// named has the shards in the causes of each step that had any.
+	named []string
 }
 
 func newLedger(cl *cluster) *ledger {
@@ -34,6 +39,9 @@ func newLedger(cl *cluster) *ledger {
 func (l *ledger) answer(shard int, call wire.Call) *wire.Answer {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if d := cmp.Or(call.Decide, call.Finish); d != nil && len(d.Causes) > 0 {
+		l.named = append(l.named, fmt.Sprint(shard, " after ", slices.Sorted(maps.Keys(d.Causes))))
+	}
 	switch {
 	case call.Decide != nil:
 		l.steps = append(l.steps, fmt.Sprint("decide ", shard))
@@ -79,6 +87,7 @@ func TestCommitDecidesThenFinishesThenForgets(t *testing.T) {
 		require.Equal(t, "decide 2", steps[0])
 		require.ElementsMatch(t, []string{"commit 0", "commit 2"}, steps[1:3])
 		require.Equal(t, []string{"forget 2"}, steps[3:])
+		require.Equal(t, []string{"2 after [0]", "0 after [2]"}, l.named)
 	})
 }
 
@@ -116,6 +125,7 @@ func TestOrphanFollowsARecordedCommit(t *testing.T) {
 		l.recorded = &committed
 		cl.nodes[0][b].become(orphaned("a stranger's", "zoneproof/1:2:X", "zoneproof/1:-1:X", cl.Across([]int{1, 0}, &footprint.Everything).GID))
 		require.Equal(t, []string{"decide 1", "commit 0"}, l.take())
+		require.Equal(t, []string{"0 after [1]"}, l.named)
 	})
 }
 
