@@ -63,6 +63,10 @@ func TestNoRestoreStopsAtACommitThatWasDatedInTheFuture(t *testing.T) {
 
 // datePrefaces gives an After to each chunk that has a commit from after some time. Release 0.3.0 wrote none.
 func (o *original) datePrefaces(since, after time.Time) {
+	o.editPrefaces(since, func(preface *backup.Preface) { preface.After = after })
+}
+
+func (o *original) editPrefaces(since time.Time, edit func(*backup.Preface)) {
 	s, _, err := store.OpenCluster(o.t.Context(), o.to)
 	require.NoError(o.t, err)
 	for _, file := range o.files("wal/*") {
@@ -75,7 +79,7 @@ func (o *original) datePrefaces(since, after time.Time) {
 		require.NoError(o.t, err)
 		preface, data, err := backup.Split(content)
 		require.NoError(o.t, err)
-		preface.After = after
+		edit(&preface)
 		content, err = preface.Join(data)
 		require.NoError(o.t, err)
 		require.NoError(o.t, s.Put(o.t.Context(), name, content, 0))

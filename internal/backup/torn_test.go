@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"zoneproof/internal/backup/store"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/terse"
 )
 
 // One shard is cut so long before a transaction that a plan reads neither its prepare there, nor its commit on the other.
@@ -45,6 +48,13 @@ func TestARestoreIsWholeOrRefusedWhateverTheClocksSay(t *testing.T) {
 	}
 	conn := devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Restore: cuts(late, 0, late.Sub(early))}).Connect(0)
 	require.ElementsMatch(t, []int64{ids[0][0], ids[1][0], ids[0][1]}, readNotes(t, conn))
+
+	t.Run("with a commit from before causes were kept", func(t *testing.T) {
+		whole := cuts(late, 0, late.Sub(early)).Orders[0].Cut
+		o.editPrefaces(time.Time{}, func(preface *backup.Preface) { preface.Causes = nil })
+		torn := cuts(late, 0, late.Sub(early)).Orders[0].Cut > whole
+		knownbug.Expect(t, "restore-depends-on-clocks", terse.Choose(torn, errors.New("only shard 0 has its part"), nil), "only shard 0")
+	})
 
 	// Shard 0's backups end before the transaction, at a time that its clocks put much later.
 	s, _, err := store.OpenCluster(t.Context(), o.to)

@@ -17,7 +17,7 @@ While the storage is away, the primary notes the durable position and the agreed
 **The tear** remained under two wrong clocks in one shard, or one in an outage whose last primary was restarted or away meanwhile. Commits across shards now log their [causes](../decisions/backups.md#causes),
 by which a plan proves that it has read enough. If it has not, it reads more, or refuses.
 
-**Still open.** Causes tell nothing of commits from before a span, or from before the upgrade. For a moment that is closer to those than the clocks' error, a tear is still possible. No test shows that.
+**Still open.** Causes tell nothing of commits from before a span, or from before the upgrade. For a moment that is closer to those than the clocks' error, a tear is still possible. The subtest `with_a_commit_from_before_causes_were_kept` is expected to fail.
 Such clocks also move the moment itself. And a restore doesn't keep the order of two separate transactions that are closer than the clocks' difference.
 
 **Why no fix is possible for that order.** Let A commit on one shard and B on another, through two routers, with no message between the two sides meanwhile. Say that A is dated just before the moment, and B just after it.
