@@ -4,42 +4,29 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/door/protocol"
+	"zoneproof/internal/handshake"
 	"zoneproof/internal/socket"
-)
-
-// What may stand in a first packet in place of a protocol version.
-const (
-	cancelCode = 1234<<16 | 5678
-	tlsCode    = 1234<<16 | 5679
-	gssCode    = 1234<<16 | 5680
+	"zoneproof/internal/terse"
 )
 
 const (
-	lengthBytes, packetHeaderBytes = 4, 8
-	maxPacketBytes                 = 64 << 10
-	handshakeTimeout               = 10 * time.Second
-	// tlsHandshakeRecord is the first byte from a client that opens with TLS.
-	tlsHandshakeRecord = 0x16
-	// maxRecordBytes is the most that PostgreSQL puts in a record of TLS. With more, libpq can hang.
-	maxRecordBytes = 8 << 10
+	lengthBytes      = 4
+	handshakeTimeout = 10 * time.Second
 	// readBytes is what an ordinary request fits in.
 	readBytes = 4 << 10
 
 	codeCannotConnect, codeUnknownOutcome = "57P03", "08007"
 )
-
-var errPacket = errors.New("invalid startup packet")
 
 func fatal(code, message, hint string) []byte {
 	encoded, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: code, Message: message, Hint: hint}).Encode(nil) // it is short
@@ -50,13 +37,12 @@ func fatal(code, message, hint string) []byte {
 type client struct {
 	*outbox
 	// conn is the outbox, or TLS over it.
-	conn       net.Conn
-	closeWrite func() error
-	address    netip.AddrPort
+	conn    net.Conn
+	address netip.AddrPort
 }
 
 func newClient(raw net.Conn) *client {
-	c := &client{outbox: &outbox{Conn: raw, try: func([]byte) int { return 0 }, progress: func() {}, then: func() {}}, closeWrite: raw.Close}
+	c := &client{outbox: &outbox{Conn: raw, try: func([]byte) int { return 0 }, progress: func() {}, then: func() {}, closeWrite: raw.Close}}
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		quick, peer := socket.Wrap(tcp), tcp.RemoteAddr().(*net.TCPAddr).AddrPort()
 		quick.LimitUnsent(protocol.CreditBytes)
@@ -72,15 +58,9 @@ func (c *client) secured() bool {
 }
 
 // write never waits. A client that has gone is noticed by its reader.
-func (c *client) write(messages []byte) {
-	if secured, ok := c.conn.(*tls.Conn); ok {
-		_, _ = socket.WriteRecords(secured, messages, maxRecordBytes)
-	} else {
-		_, _ = c.conn.Write(messages)
-	}
-}
+func (c *client) write(messages []byte) { _, _ = handshake.Write(c.conn, messages) }
 
-func (c *client) hangUp() { c.outbox.hangUp(c.closeWrite) }
+func (c *client) hangUp() { _ = handshake.CloseWrite(c.conn, c.outbox) } // it fails only if the client has gone
 
 func (d *Door) serveClient(ctx context.Context, raw net.Conn) {
 	c := newClient(raw)
@@ -92,17 +72,16 @@ func (d *Door) serveClient(ctx context.Context, raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(handshakeTimeout)) // the first read reports a closed connection
 	packet, err := d.negotiate(c)
 	_ = raw.SetDeadline(time.Time{})
-	cancels := err == nil && binary.BigEndian.Uint32(packet[lengthBytes:]) == cancelCode
-	switch {
-	case errors.Is(err, errPacket):
-		c.write(fatal("08P01", err.Error(), ""))
+	switch refusal, refused := errors.AsType[*pgconn.PgError](err); {
+	case refused:
+		c.write(fatal(refusal.Code, refusal.Message, ""))
 	case err != nil:
 		return
-	case cancels && d.cancel(packet[packetHeaderBytes:]):
-	case !cancels && !c.secured() && c.address.IsValid() && !c.address.Addr().IsLoopback():
+	case packet.Cancels() && d.cancel(packet.Body):
+	case !packet.Cancels() && !c.secured() && c.address.IsValid() && !c.address.Addr().IsLoopback():
 		c.write(fatal("28000", "connections from other machines must use TLS", "Give the door a certificate, and connect with sslmode=verify-full."))
 	default: // a router knows what to do with any other cancel request
-		d.carry(ctx, c, packet)
+		d.carry(ctx, c, packet.Encode())
 	}
 	c.hangUp()
 	_, _ = io.Copy(io.Discard, raw) // until the client closes, or its time is up
@@ -144,38 +123,44 @@ func (d *Door) carry(ctx context.Context, c *client, startup []byte) {
 }
 
 // negotiate settles encryption, and returns the packet that follows.
-func (d *Door) negotiate(c *client) ([]byte, error) {
+func (d *Door) negotiate(c *client) (handshake.Packet, error) {
 	first := bufio.NewReaderSize(c.outbox, 0)
 	c.conn = peeked{c.outbox, first}
-	if start, _ := first.Peek(1); d.Certificate != nil && slices.Equal(start, []byte{tlsHandshakeRecord}) { // the next read reports an error
-		d.secure(c)
-	}
-	for asked := map[uint32]bool{}; ; {
-		packet, err := readPacket(c.conn)
-		if err != nil {
-			return nil, err
-		}
-		code := binary.BigEndian.Uint32(packet[lengthBytes:])
-		switch {
-		case code != tlsCode && code != gssCode:
-			return packet, nil
-		case asked[code] || c.secured() || first.Buffered() > 0:
-			return nil, errPacket
-		case code == tlsCode && d.Certificate != nil:
-			c.write([]byte{'S'})
-			d.secure(c)
-		default:
-			c.write([]byte{'N'})
-		}
-		asked[code] = true
-	}
+	return handshake.Negotiate(opening{c, first, d.Certificate}, terse.Choose(d.Certificate != nil, handshake.OffersTLS, handshake.OffersNone))
 }
 
-func (d *Door) secure(c *client) {
-	c.conn = tls.Server(&socket.Bundler{Conn: c.conn}, &tls.Config{
-		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{*d.Certificate}, NextProtos: []string{"postgresql"},
-		SessionTicketsDisabled: true, // a resumed connection has no certificate to bind SCRAM to
-	})
+// opening is a client as a handshake.Conn.
+type opening struct {
+	client      *client
+	first       *bufio.Reader
+	certificate *tls.Certificate
+}
+
+func (o opening) HasUnread() bool { return o.first.Buffered() > 0 }
+
+func (o opening) Peek() (byte, error) {
+	start, err := o.first.Peek(1)
+	if err != nil {
+		return 0, err
+	}
+	return start[0], nil
+}
+
+func (o opening) Take(n int) ([]byte, error) {
+	taken := make([]byte, n)
+	_, err := io.ReadFull(o.client.conn, taken)
+	return taken, err
+}
+
+func (o opening) Answer(answer byte) error {
+	o.client.write([]byte{answer})
+	return nil
+}
+
+func (o opening) Secure(bool) error {
+	secured := tls.Server(&socket.Bundler{Conn: o.client.conn}, handshake.TLS(*o.certificate))
+	o.client.conn = secured
+	return secured.Handshake()
 }
 
 // peeked is a connection whose first bytes have been looked at.
@@ -185,17 +170,3 @@ type peeked struct {
 }
 
 func (p peeked) Read(into []byte) (int, error) { return p.reader.Read(into) }
-
-func readPacket(from io.Reader) ([]byte, error) {
-	packet := make([]byte, lengthBytes)
-	if _, err := io.ReadFull(from, packet); err != nil {
-		return nil, err
-	}
-	length := binary.BigEndian.Uint32(packet)
-	if length < packetHeaderBytes || length > maxPacketBytes {
-		return nil, errPacket
-	}
-	packet = append(packet, make([]byte, length-lengthBytes)...)
-	_, err := io.ReadFull(from, packet[lengthBytes:])
-	return packet, err
-}

@@ -15,7 +15,8 @@ const lastWords = time.Second
 type outbox struct {
 	net.Conn
 	// try writes what the connection has room for.
-	try func([]byte) int
+	try        func([]byte) int
+	closeWrite func() error
 
 	mu sync.Mutex
 	// pending is being written by a goroutine, unless it is empty. That calls progress after each piece, and then after the last.
@@ -68,16 +69,20 @@ func (o *outbox) unwritten() int {
 	return len(o.pending)
 }
 
-// hangUp lets the client read to the end. Closing a socket that has unread input resets it, which can destroy the last answer on its way.
-func (o *outbox) hangUp(closeWrite func() error) {
+// SetWriteDeadline does nothing, since Write never waits. TLS sets one as it ends, which would cut off what is pending.
+func (*outbox) SetWriteDeadline(time.Time) error { return nil }
+
+// CloseWrite lets the client read to the end. Closing a socket that has unread input resets it, which can destroy the last answer on its way.
+func (o *outbox) CloseWrite() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.then = func() {
-		_ = closeWrite() // both fail only on a closed connection
+		_ = o.closeWrite() // both fail only on a closed connection
 		_ = o.SetReadDeadline(time.Now().Add(lastWords))
 	}
-	_ = o.SetWriteDeadline(time.Now().Add(10 * lastWords))
+	_ = o.Conn.SetWriteDeadline(time.Now().Add(10 * lastWords))
 	if len(o.pending) == 0 {
 		o.then()
 	}
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/pires/go-proxyproto"
 
 	"zoneproof/internal/cpu"
+	"zoneproof/internal/handshake"
 )
 
 // A balancer uses the clients' port for everything, so it needs no other to be open,
@@ -68,7 +69,7 @@ func (s *server) readProxyHeader(c *Client) error {
 	}
 	start := c.Reader.buffer[c.start:]
 	if !bytes.HasPrefix(start, proxyproto.SIGV2) {
-		return violation("invalid length of startup packet")
+		return handshake.Violation("invalid length of startup packet")
 	}
 	whole, err := c.take(proxyHeaderBytes + int(binary.BigEndian.Uint16(start[proxyHeaderBytes-2:])))
 	if err != nil {
@@ -76,7 +77,7 @@ func (s *server) readProxyHeader(c *Client) error {
 	}
 	header, err := proxyproto.Read(bufio.NewReader(bytes.NewReader(whole)))
 	if err != nil {
-		return violation("invalid PROXY protocol header: " + err.Error())
+		return handshake.Violation("invalid PROXY protocol header: " + err.Error())
 	}
 	if source, _, ok := header.TCPAddrs(); ok && s.trusts(c.address.Addr()) && header.Command.IsProxy() {
 		c.address = addressOf(source)
@@ -99,7 +100,7 @@ func (c *Client) local() bool {
 }
 
 func (s *server) answerReadiness(ctx context.Context, c *Client) error {
-	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(c.rest(), maxHandshakeBytes)))
+	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(c.rest(), handshake.MaxBytes)))
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/handshake"
 	"zoneproof/internal/prefetch"
 	"zoneproof/internal/router/doorway"
 	"zoneproof/internal/socket"
@@ -95,7 +96,7 @@ func (c *Client) hangUp() {
 	if c.raw.SetDeadline(time.Now().Add(lastWords)) != nil || c.Flush() != nil {
 		return
 	}
-	if half, ok := c.conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+	if handshake.CloseWrite(c.conn, c.raw) == nil {
 		_, _ = io.Copy(io.Discard, c.raw) // until the client closes, or the deadline
 	}
 }

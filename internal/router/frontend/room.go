@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"zoneproof/internal/handshake"
 )
 
 const (
@@ -89,11 +91,11 @@ func (r *room) received(reader *Reader, bytes int) {
 // answer writes to the client. A message keeps its room until it is answered.
 func (c *Client) answer(data []byte) (written int, err error) {
 	if c.reserved == 0 {
-		return c.writeRecords(data)
+		return handshake.Write(c.conn, data)
 	}
 	for piece := range slices.Chunk(data, leastBytesPerSecond) {
 		done := c.large.receiving(&c.Reader)
-		n, err := c.writeRecords(piece)
+		n, err := handshake.Write(c.conn, piece)
 		done()
 		if written += n; err != nil {
 			return written, err

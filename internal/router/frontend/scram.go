@@ -16,6 +16,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/handshake"
 )
 
 const (
@@ -78,11 +79,11 @@ func (a *authenticator) authenticate(c *Client, user string, roles []catalog.Rol
 	}
 	bound := strings.HasPrefix(string(first.Data), "p=")
 	if !slices.Contains(offered, first.AuthMechanism) || bound != (first.AuthMechanism == boundMechanism) {
-		return catalog.Role{}, violation("the client selected an invalid SASL mechanism")
+		return catalog.Role{}, handshake.Violation("the client selected an invalid SASL mechanism")
 	}
 	answer, err := conversation.Step(string(first.Data))
 	if err != nil {
-		return catalog.Role{}, violation("malformed SCRAM message: " + err.Error())
+		return catalog.Role{}, handshake.Violation("malformed SCRAM message: " + err.Error())
 	}
 
 	var final pgproto3.SASLResponse
@@ -143,12 +144,12 @@ func (c *Client) challenge(step pgproto3.BackendMessage, response pgproto3.Front
 	if err != nil {
 		return err
 	}
-	if kind != 'p' || size > maxHandshakeBytes {
-		return violation("expected a SASL response")
+	if kind != 'p' || size > handshake.MaxBytes {
+		return handshake.Violation("expected a SASL response")
 	}
 	body, err := c.take(size)
 	if err == nil && response.Decode(body) != nil {
-		return violation("malformed SASL response")
+		return handshake.Violation("malformed SASL response")
 	}
 	return err
 }

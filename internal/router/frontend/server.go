@@ -21,6 +21,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/handshake"
 	"zoneproof/internal/link"
 	"zoneproof/internal/router/doorway"
 )
@@ -93,13 +94,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 	s := &server{
 		Config: config, session: session, auth: newAuthenticator(config.Identity),
 		limits: limitsFor(wanted, fileLimit()), large: newRoom(largeMessagesBytes),
-		tls: &tls.Config{
-			MinVersion:   tls.VersionTLS12,
-			Certificates: []tls.Certificate{config.Identity.Certificate},
-			NextProtos:   []string{alpn},
-			// A resumed connection has no certificate to bind SCRAM to.
-			SessionTicketsDisabled: true,
-		},
+		tls: handshake.TLS(config.Identity.Certificate),
 	}
 	if s.limits.clients < wanted {
 		s.Log.Info("the limit on open files caps the number of clients", "clients", s.limits.clients)
@@ -143,6 +138,8 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 			s.Counts.CountError(refusal.Code)
 			client.Redirect(refusal)
 			client.SendError(refusal)
+			client.hangUp()
+		} else if errors.Is(err, errCancelRequest) {
 			client.hangUp()
 		}
 		s.Log.Log(ctx, levelOf(err), "no session for a connection", "from", client.address, "err", err)
@@ -188,13 +185,13 @@ func (s *server) greet(ctx context.Context, client *Client) (contact context.Con
 		return nil, err
 	}
 	// TLS grows a stack that an idle session would otherwise keep.
-	var handshake sync.WaitGroup
-	handshake.Go(func() {
+	var greeting sync.WaitGroup
+	greeting.Go(func() {
 		defer s.survive()
 		err = errCrashed
 		err = s.handshake(ctx, client)
 	})
-	handshake.Wait()
+	greeting.Wait()
 	if err == nil {
 		err = client.raw.SetDeadline(time.Time{})
 	}
@@ -280,5 +277,3 @@ func (s *server) leave() {
 func fatal(code, message, hint string) *pgconn.PgError {
 	return &pgconn.PgError{Severity: "FATAL", Code: code, Message: message, Hint: hint}
 }
-
-func violation(message string) *pgconn.PgError { return fatal("08P01", message, "") }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"zoneproof/internal/handshake"
 	"zoneproof/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func parseStartup(version uint32, body []byte) (*startup, error) {
 	fields := strings.Split(string(body), "\x00")
 	end := len(fields) - 2
 	if end < 0 || end%2 != 0 || fields[end] != "" || fields[end+1] != "" {
-		return nil, violation("invalid startup packet layout")
+		return nil, handshake.Violation("invalid startup packet layout")
 	}
 	s := &startup{minor: uint16(version)}
 	// As in PostgreSQL, a parameter of its own overrides one in options.

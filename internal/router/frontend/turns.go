@@ -37,17 +37,6 @@ func (s *server) secure(c *Client, conn net.Conn) (*tls.Conn, error) {
 	return secured, secured.Handshake()
 }
 
-// maxRecordBytes is the most that PostgreSQL puts in a record of TLS. With more, libpq's asynchronous
-// calls can leave the rest of a record unread in OpenSSL, and wait for ever on an empty socket.
-const maxRecordBytes = 8 << 10
-
-func (c *Client) writeRecords(data []byte) (int, error) {
-	if secured, ok := c.conn.(*tls.Conn); ok {
-		return socket.WriteRecords(secured, data, maxRecordBytes)
-	}
-	return c.conn.Write(data)
-}
-
 // Write ends the turn, since a server answers a hello before it reads again.
 func (t *turnTaker) Write(p []byte) (int, error) {
 	t.endTurn()

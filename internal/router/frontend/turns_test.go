@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/handshake"
 )
 
 func TestClientsThatStallOrFailInAHandshakeKeepNobodyWaiting(t *testing.T) {
@@ -19,7 +21,7 @@ func TestClientsThatStallOrFailInAHandshakeKeepNobodyWaiting(t *testing.T) {
 	for range cap(turns) + 1 {
 		for _, config := range []*tls.Config{
 			{NextProtos: []string{"unknown"}},
-			{NextProtos: []string{alpn}, VerifyConnection: func(tls.ConnectionState) error { return errStalled }},
+			{NextProtos: []string{handshake.ALPN}, VerifyConnection: func(tls.ConnectionState) error { return errStalled }},
 		} {
 			conn, err := net.Dial("tcp", r.address)
 			require.NoError(t, err)
