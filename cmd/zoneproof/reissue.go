@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/creds"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
@@ -36,11 +35,7 @@ give each door a new folder, with door init --authority.`,
 		if err != nil {
 			return err
 		}
-		authority, err := creds.Load(*authorityDir)
-		if err != nil {
-			return err
-		}
-		if err := provision.Reissue(*dir, t, authority, *successorDir); err != nil {
+		if err := provision.Reissue(*dir, t, *authorityDir, *successorDir); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote credentials for topology version %d. Copy each folder in %s over its machine's, and restart one zone at a time.\n",

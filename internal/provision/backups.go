@@ -1,10 +1,13 @@
 package provision
 
 import (
+	"errors"
+	"io/fs"
 	"path/filepath"
 
 	"zoneproof/internal/backup"
 	"zoneproof/internal/config"
+	"zoneproof/internal/disk"
 	"zoneproof/internal/topology"
 )
 
@@ -21,4 +24,19 @@ func WriteBackups(t *topology.Topology, settings backup.Settings, home func(Proc
 		}
 		return settings.Write(filepath.Join(home(p).Config(), backup.SettingsFile))
 	})
+}
+
+// inheritBackups gives a new authority's folder the settings that the old one's keeps for new machines, if any.
+func inheritBackups(dir, oldDir string) error {
+	settings, err := backup.ReadSettings(filepath.Join(oldDir, backup.SettingsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = disk.MakeDir(dir)
+	}
+	if err != nil {
+		return err
+	}
+	return settings.Write(filepath.Join(dir, backup.SettingsFile))
 }

@@ -19,7 +19,8 @@ func TestADoorOfTheNewAuthorityServesAllClientsAndTrustsNoOldKey(t *testing.T) {
 	dir, cluster := t.TempDir(), &topology.Topology{Cluster: "tickets"}
 	old, err := creds.NewAuthority(cluster.Cluster)
 	require.NoError(t, err)
-	require.NoError(t, provision.Reissue(filepath.Join(dir, "new"), cluster, old, filepath.Join(dir, "next")))
+	require.NoError(t, old.Save(filepath.Join(dir, "old")))
+	require.NoError(t, provision.Reissue(filepath.Join(dir, "new"), cluster, filepath.Join(dir, "old"), filepath.Join(dir, "next")))
 	require.NoError(t, provision.WriteDoor(filepath.Join(dir, "next"), filepath.Join(dir, "door"), cluster))
 	next, err := creds.Load(filepath.Join(dir, "next"))
 	require.NoError(t, err)

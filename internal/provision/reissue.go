@@ -22,7 +22,11 @@ import (
 // If successorDir is set, it makes a new authority there, which signs them instead. The
 // old one vouches for that, and stays the one that is trusted, so processes with old and
 // new credentials admit each other. A second Reissue, by the successor, ends that trust.
-func Reissue(dir string, t *topology.Topology, authority *creds.Identity, successorDir string) error {
+func Reissue(dir string, t *topology.Topology, authorityDir, successorDir string) error {
+	authority, err := creds.Load(authorityDir)
+	if err != nil {
+		return err
+	}
 	if err := requireAuthority(authority, t); err != nil {
 		return err
 	}
@@ -30,8 +34,10 @@ func Reissue(dir string, t *topology.Topology, authority *creds.Identity, succes
 		return err
 	}
 	from := issuerOf(authority)
-	var err error
 	if successorDir != "" {
+		if err := inheritBackups(successorDir, authorityDir); err != nil {
+			return err
+		}
 		if from.signer, err = writeSuccessor(successorDir, t.Cluster, authority); err != nil {
 			return err
 		}

@@ -5,15 +5,19 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/backup"
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/creds"
 	"zoneproof/internal/host"
 	"zoneproof/internal/link"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/router/doorway/ticket"
 	"zoneproof/internal/topology"
 )
 
@@ -70,5 +74,50 @@ func TestReplacingTheAuthorityZoneByZoneShutsOutOldKeys(t *testing.T) {
 
 	stranger, err := creds.NewAuthority("another")
 	require.NoError(t, err)
-	require.ErrorContains(t, provision.Reissue(filepath.Join(t.TempDir(), "new"), listed, stranger, ""), "not an authority of cluster")
+	foreign := t.TempDir()
+	require.NoError(t, stranger.Save(foreign))
+	require.ErrorContains(t, provision.Reissue(filepath.Join(t.TempDir(), "new"), listed, foreign, ""), "not an authority of cluster")
+}
+
+var oneRouter = &topology.Topology{Cluster: "tickets", Routers: []topology.Router{{Address: "127.0.0.1:6432"}}}
+
+// replaceAuthority makes the authorities old and next, and the credentials from before that and of its first and second reissues.
+func replaceAuthority(t *testing.T, backups backup.Settings) (dir string) {
+	dir = t.TempDir()
+	old, err := creds.NewAuthority(oneRouter.Cluster)
+	require.NoError(t, err)
+	require.NoError(t, old.Save(filepath.Join(dir, "old")))
+	require.NoError(t, backups.Write(filepath.Join(dir, "old", backup.SettingsFile)))
+	require.NoError(t, provision.Reissue(filepath.Join(dir, "before"), oneRouter, filepath.Join(dir, "old"), ""))
+	require.NoError(t, provision.Reissue(filepath.Join(dir, "first"), oneRouter, filepath.Join(dir, "old"), filepath.Join(dir, "next")))
+	require.NoError(t, provision.Reissue(filepath.Join(dir, "second"), oneRouter, filepath.Join(dir, "next"), ""))
+	return dir
+}
+
+func TestANewAuthorityKeepsTheSettingsOfBackups(t *testing.T) {
+	settings := backup.Settings{Place: "/backups", Every: "1h"}
+	inherited, err := backup.ReadSettings(filepath.Join(replaceAuthority(t, settings), "next", backup.SettingsFile))
+	require.NoError(t, err)
+	require.Equal(t, settings, inherited)
+}
+
+func TestTicketsPassBetweenRoutersWhileTheAuthorityIsReplaced(t *testing.T) {
+	dir, role := replaceAuthority(t, backup.Settings{}), catalog.Role{Name: "app"}
+	officeOf := func(reissue string) *ticket.Office {
+		router := provision.OnMachine(filepath.Join(dir, reissue))(provision.Processes(oneRouter)[0])
+		identity, err := creds.Load(router.Config())
+		require.NoError(t, err)
+		return ticket.NewOffice(identity)
+	}
+	move := func(from, to string) error {
+		issued, err := officeOf(from).Issue(ticket.Door{}, role, time.Now())
+		require.NoError(t, err)
+		_, err = officeOf(to).Redeem(ticket.Door{}, issued, &catalog.Catalog{Roles: []catalog.Role{role}}, time.Now())
+		return err
+	}
+	for _, pair := range [][2]string{{"before", "first"}, {"first", "first"}, {"first", "second"}} {
+		require.NoError(t, move(pair[0], pair[1]), pair)
+		require.NoError(t, move(pair[1], pair[0]), pair)
+	}
+	require.ErrorContains(t, move("before", "second"), "not from a router of this cluster")
 }

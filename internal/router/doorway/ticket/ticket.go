@@ -56,7 +56,11 @@ type grant struct {
 	Expires  int64
 }
 
-type signed struct{ Grant, Certificate, Signature []byte }
+type signed struct {
+	Grant, Certificate, Signature []byte
+	// Chain joins the Certificate to an authority that is being replaced.
+	Chain [][]byte `cbor:",omitempty"`
+}
 
 // Office issues and checks one router's tickets. A pool's sessions share one, so both are rarely more than a lookup.
 type Office struct {
@@ -85,7 +89,7 @@ func (o *Office) Issue(door Door, role catalog.Role, now time.Time) ([]byte, err
 	if err != nil {
 		return nil, fmt.Errorf("sign a ticket: %w", err)
 	}
-	ticket, _ := cbor.Marshal(signed{text, own.Leaf.Raw, signature})
+	ticket, _ := cbor.Marshal(signed{text, own.Leaf.Raw, signature, own.Certificate[1:]})
 	o.issued.Add(g, ticket)
 	return ticket, nil
 }
@@ -134,7 +138,7 @@ func (o *Office) verify(ticket []byte) (g grant, _ error) {
 	if !strings.HasPrefix(signer.Subject.CommonName, "router:") {
 		return g, errors.New("its signer is no router")
 	}
-	if err := signer.CheckSignatureFrom(o.identity.Authority); err != nil {
+	if err := o.checkIssuer(signer, s.Chain); err != nil {
 		return g, err
 	}
 	if err := signer.CheckSignature(x509.ECDSAWithSHA256, slices.Concat([]byte(prefix), s.Grant), s.Signature); err != nil {
@@ -142,4 +146,19 @@ func (o *Office) verify(ticket []byte) (g grant, _ error) {
 	}
 	err = cbor.Unmarshal(s.Grant, &g)
 	return g, err
+}
+
+// checkIssuer follows a chain to the authority. It reads no clock, since a router's own may be wrong.
+func (o *Office) checkIssuer(certificate *x509.Certificate, chain [][]byte) error {
+	if err := certificate.CheckSignatureFrom(o.identity.Authority); err == nil || len(chain) == 0 {
+		return err
+	}
+	voucher, err := x509.ParseCertificate(chain[0])
+	if err == nil {
+		err = certificate.CheckSignatureFrom(voucher)
+	}
+	if err != nil {
+		return err
+	}
+	return o.checkIssuer(voucher, chain[1:])
 }

@@ -53,7 +53,13 @@ func TestWhatEndsATicket(t *testing.T) {
 	refuses("no longer log in", door, good, with(catalog.Role{Name: "other"}), now)
 	refuses("no longer log in", door, good, with(catalog.Role{Name: "app"}, catalog.RoleName{Name: "app", Since: 7, Now: "app"}), now)
 	refuses("does not know", door, good, &catalog.Catalog{Version: 4}, now)
+	signedBy := func(signer *creds.Identity) []byte {
+		office := officeOf(t, signer, "router:0")
+		office.identity.Certificate.Certificate = append(office.identity.Certificate.Certificate, signer.Certificate.Leaf.Raw)
+		return issue(office)
+	}
 	for _, forged := range [][]byte{
+		signedBy(stranger), signedBy(officeOf(t, authority, "door").identity),
 		issue(officeOf(t, stranger, "router:0")), issue(officeOf(t, authority, "door")), bytes.Replace(good, []byte("app"), []byte("dba"), 1), good[:9], {},
 	} {
 		refuses("not from a router of this cluster", door, forged, same, now)
