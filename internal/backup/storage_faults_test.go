@@ -51,7 +51,7 @@ func planNewest(t *testing.T, from backup.Source) error {
 }
 
 func keepAWeek(t *testing.T, from backup.Source) error {
-	return expire.Run(t.Context(), from, expire.DefaultKeep, func(int, time.Time) {})
+	return expire.Run(t.Context(), from, expire.DefaultKeep, func(expire.Outcome) {})
 }
 
 func TestExpiryKeepsAMomentThatAllShardsHave(t *testing.T) {
@@ -128,7 +128,7 @@ func TestTheShortestKeepLeavesAMoment(t *testing.T) {
 	s, head := sketch(t, to, 0, 1, 1, 3, 2)
 	head.Bases[1].Finished = head.Through.Add(-backup.Margin * 3 / 2)
 	require.NoError(t, s.PutHead(t.Context(), head))
-	require.NoError(t, expire.Run(t.Context(), to, time.Millisecond, func(int, time.Time) {}))
+	require.NoError(t, expire.Run(t.Context(), to, time.Millisecond, func(expire.Outcome) {}))
 	require.NoError(t, planNewest(t, to))
 }
 

@@ -25,10 +25,20 @@ const (
 	removalsAtOnce = 16
 )
 
+// Outcome is that of one shard.
+type Outcome struct {
+	Shard  int
+	Oldest time.Time
+	// Versions counts the old ones that a versioned bucket has lost. Refusal is why it may have kept them.
+	Versions int
+	Refusal  error
+}
+
 // Run removes what no moment of the last keep needs. It counts that back from its own clock or from the newest moment that a restore
 // would find, whichever is earlier. So no one wrong clock removes too much, and a shard whose backups have stopped keeps the others'.
-// It calls done with each shard's oldest moment. If it is interrupted, the next run finishes the work.
-func Run(ctx context.Context, from backup.Source, keep time.Duration, done func(shard int, oldest time.Time)) error {
+// A versioned bucket only hides a file, which a run frees once that is as long ago again. So a wrong run can still be undone.
+// If it is interrupted, the next run finishes the work.
+func Run(ctx context.Context, from backup.Source, keep time.Duration, done func(Outcome)) error {
 	if keep <= 0 {
 		return fmt.Errorf("backups cannot be kept for %s: give a duration such as 168h", keep)
 	}
@@ -50,8 +60,15 @@ func Run(ctx context.Context, from backup.Source, keep time.Duration, done func(
 	shards, err := s.Shards(ctx)
 	for _, shard := range shards {
 		oldest, failure := expireShard(ctx, s, shard, end, keep)
+		outcome := Outcome{Shard: shard, Oldest: oldest}
+		if failure == nil && flaw == nil { // or an old version may mend it
+			outcome.Versions, failure = s.RemoveVersions(ctx, shard, end.Time().Add(-keep))
+		}
+		if errors.Is(failure, store.ErrKeepsVersions) {
+			outcome.Refusal, failure = failure, nil
+		}
 		if failure == nil {
-			done(shard, oldest)
+			done(outcome)
 		}
 		if err = errors.Join(err, failure); ctx.Err() != nil {
 			break

@@ -42,7 +42,7 @@ func TestNoOneWrongClockRemovesTooMuch(t *testing.T) {
 				require.NoError(t, s.Put(ctx, head.Span.Base(base.Name, "part"), nil, 0))
 			}
 			require.NoError(t, s.PutHead(ctx, head))
-			require.NoError(t, Run(ctx, backup.Source{Place: place}, 7*day, func(int, time.Time) {}))
+			require.NoError(t, Run(ctx, backup.Source{Place: place}, 7*day, func(Outcome) {}))
 			left, err := s.Names(ctx, head.Span.Base())
 			require.NoError(t, err)
 			require.Equal(t, c.want, left)
