@@ -1,4 +1,4 @@
-# A transaction that had written read stale rows on a fenced primary (fixed, except on slow links)
+# A transaction that had written read stale rows on a fenced primary
 
 **Found by** a review of release 0.3.0's documented limits.
 
@@ -15,19 +15,40 @@ None has then served before *t* + 50 ms by its winner's clock, which is no earli
 A probe's number is now the boot clock's reading, or one more than the last. Numbers only rise, and a round needs one that was given after it began, so the gate itself still rests on no clock. Replicas of earlier releases answer any number.
 
 **Wrong at first.** An independent tester of fixes made the only replica's link slow. With a round trip of 50 ms, each lease was over as its answer came, and a hot row fell from 317 sales a second to 17.
-So if the last two timed probes both took over 20 ms, the lease lasts twice the quicker one, up to 400 ms. That row now sells 311, and 128 at 150 ms, where it sold 139 with no lease.
+Release 0.3.1 therefore stretched the lease to two round trips, up to 400 ms, and hoped that no election would end sooner. The proof didn't cover that, so the bug stayed open on slow links.
 
-The proof doesn't cover such a lease. Replicas take about 350 ms to suspect a silent primary, which mostly outlasts it. A quicker election can leave it valid beside a new primary, for under 360 ms.
-To have every winner wait that long would multiply the stall of a planned failover, and a probe has no room to ask one replica for a longer promise.
+**Long leases.** A probe now asks for one, and the replica's answer **grants** it (`gate/grants.go`). For a quarter longer than the lease, that seat acknowledges and confirms nothing in another epoch,
+and lets no round pass as a winner. It still votes, so the election and the promotion run meanwhile. The primary asks for three round trips, up to 240 ms, and only if the nearer replica that follows is over 20 ms away.
+That distance is the quickest of the last 20 heartbeats' round trips, since busy cores delay some answers and a slow link all. So on quick links nothing is granted, and no failover waits.
 
-**Limits.** The bug also returns, and nothing worse, if clocks differ in rate by over a fifth, if a machine is paused and its boot clock doesn't notice, or for 40 ms if the winner runs an earlier release.
+**Proof.** Say that R has granted a lease *L* for a probe that P sent at *t*, and that P accepts a request which came before *t* + *L*. A round of a later epoch needs two seats, its primary and a replica. So it needs R or P.
+
+- R followed P's epoch after *t*, so it had helped no later one by then. It runs one task at a time, and records the grant in that task. It then helps none until 1.25 *L* later by its own clock, which is no sooner than *t* + *L* by P's.
+- P accepts a grant only while its gate runs, and it takes up no other task until that has ended.
+- A new process has forgotten its grants. So it assumes the longest, as of its start, which is after the last process's end.
+- A seat's new machine can start while the old one still counts. But it is proven only after both peers have begun to refuse the old one (rule 11), and it assumes the longest grant again at that moment.
+  That covers a grant by R's old machine, and one to P's.
+
+So no later epoch had acknowledged a write when the request came.
+
+A replica of an earlier release ignores the request and grants nothing, so its primary has only the short lease. The third seat's release doesn't matter. A node that is stopped waits out its grants before it exits, so a rollback forgets none.
+
+| Other options | Why not |
+|---|---|
+| Every winner waits 300 ms | It would multiply the stall of a planned failover |
+| Ask whenever two probes were slow, as the stretch did | Busy cores and queued WAL slow probes too, and a failover would then wait just when it costs most |
+| Ask by a probe's lowest bit, once all seats are upgraded | Earlier releases accept longer messages, so the answer itself can say what was granted. Nothing need know the others' releases |
+| A granting replica doesn't vote | The wait would come before the election's round trips, and not beside them |
+
+**Limits.** The bug returns, and nothing worse, if clocks differ in rate by over a fifth, or a machine is paused and its boot clock doesn't notice. Without a message or a clock, a primary can't know that it is replaced.
+An earlier release has it as it did before, as a primary or a winner. So it does if it replaces a killed node within 300 ms.
 Results stay provisional, since they may show a commit that a failover then loses.
 
 **Not taken.** With no clock, each statement would wait for another zone. A hot row would then stay locked for one more round trip for each later statement of its transaction.
 
 **Cost.** A promotion that took 31 ms now serves after 50. On a quiet shard, a writer's statement waits for one round trip to a replica. With both replicas lost, it fails as its `COMMIT` would have.
 A transaction of three statements on one hot row ran 555 and 537 times a second before, and 555 and 567 after, with 32 clients and 1 ms between zones.
-If even the nearer replica's round trip is over 400 ms, most statements wait for it.
+On slow links a handover waits up to 300 ms, and past a round trip of about 220 ms most statements wait for one. So do they in the first second on a slow link, and on quick links while probes take over 27 ms.
 
 **Tests.** `TestFencingCoversOpenSessions`, `TestAFencedPrimaryGivesAWriterNoRows` and those of `gate/lease_test.go`. None is quick enough to strike within the winner's 50 ms.
-`TestALeaseOutlastsASlowLinkButNotAPause/nor_a_winner's_wait` is expected to fail.
+For long leases, `TestAReplicaConfirmsNoLaterEpochWhileItsLongLeaseLasts` and `TestALongLeaseIsAskedForOnlyIfEveryReplicaIsFar`.

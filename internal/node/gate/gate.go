@@ -42,7 +42,8 @@ type Gate struct {
 	crowd    batch.Crowd
 	// probed is the number of the latest probe. It rises with each round, and is never ahead of the boot clock.
 	probed uint64
-	trips  trips
+	// granted is the end of the last long lease.
+	granted duty.Moment
 	// news, unless it is nil, has those who wait for a lease.
 	news chan struct{}
 	// timed is a round that began at timedAt and has not passed, or zero.
@@ -140,7 +141,7 @@ func (g *Gate) Acknowledge(from election.Seat, ack Ack) {
 	g.update(func() {
 		if !g.ended {
 			g.tally.Acknowledge(from, ack)
-			g.trips.answered(ack.Probe)
+			g.granted = max(g.granted, duty.Moment(ack.Granted))
 		}
 	})
 }

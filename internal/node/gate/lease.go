@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"time"
 
 	"zoneproof/internal/node/duty"
@@ -16,30 +15,20 @@ const (
 	Succession = lease * 5 / 4
 	// renewal is the age at which a lease in use gets another probe.
 	renewal = lease / 3
-	// longestLease bounds one that a slow link has stretched.
-	longestLease = 400 * time.Millisecond
+	// longestLease bounds a grant. A later release must wait at least as long for those that it has forgotten.
+	longestLease = 240 * time.Millisecond
 	// leasePatience bounds a wait that nothing can cancel.
 	leasePatience = 500 * time.Millisecond
 )
 
-// trips times probes, one at a time. So a pause of this process makes just one seem slow.
-type trips struct {
-	// sent is the number of the one that is being timed, or zero.
-	sent         uint64
-	last, before time.Duration
-}
-
-func (t *trips) begin(probe uint64) { t.sent = cmp.Or(t.sent, probe) }
-
-func (t *trips) answered(probe uint64) {
-	if t.sent != 0 && probe >= t.sent {
-		t.sent, t.last, t.before = 0, time.Duration(uint64(duty.Now())-t.sent), t.last
+// LongLease is what to ask replicas to grant, if the nearer one is a round trip away. It is zero on a quick link, since
+// a grant can delay the next epoch. On a slow one, a lease would be over as its answer came, and a hot row would wait for each.
+func LongLease(roundTrip time.Duration) time.Duration {
+	if roundTrip <= lease/2 {
+		return 0
 	}
+	return min(3*roundTrip, longestLease)
 }
-
-// lease is stretched to two round trips, or it would be over as its answer came, and a hot row would wait for each.
-// It may then outlast the Succession, and is safe only as far as replicas are slower to suspect a silent primary.
-func (t *trips) lease() time.Duration { return min(max(lease, 2*min(t.last, t.before)), longestLease) }
 
 // Led implements duty.Primary.
 func (g *Gate) Led(at duty.Moment) bool {
@@ -68,7 +57,6 @@ func (g *Gate) renew() {
 	due := g.probed+uint64(renewal) < now
 	if due {
 		g.probed = now
-		g.trips.begin(now)
 	}
 	g.mu.Unlock()
 	if due {
@@ -80,7 +68,8 @@ func (g *Gate) renew() {
 func (g *Gate) leased(at duty.Moment) (led bool, news <-chan struct{}) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if led = g.tally.confirmed+uint64(g.trips.lease()) > uint64(at); led || g.ended {
+	// A grant binds one replica. The other can serve with this seat, once the gate has ended.
+	if led = g.tally.confirmed+uint64(lease) > uint64(at) || g.granted > at && !g.ended; led || g.ended {
 		return led, nil
 	}
 	if g.news == nil {

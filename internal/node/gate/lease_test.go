@@ -2,14 +2,12 @@ package gate_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/wal"
@@ -60,31 +58,40 @@ func TestALeasesProbeConfirmsNoLaterRound(t *testing.T) {
 	})
 }
 
-func TestALeaseOutlastsASlowLinkButNotAPause(t *testing.T) {
-	const trip = 60 * time.Millisecond
-	probes := make(chan uint64, 8)
-	g := gate.New(func(number uint64) { probes <- number })
-	answerSlowly := func() (sent duty.Moment) {
-		for len(probes) > 0 {
-			g.Acknowledge(1, gate.Ack{Probe: <-probes})
-		}
-		time.Sleep(trip) // so that a renewal is due
-		g.Led(0)
-		number := <-probes
-		time.Sleep(trip)
-		g.Acknowledge(1, gate.Ack{Probe: number})
-		return duty.Moment(number)
-	}
-	require.False(t, g.Led(answerSlowly()+duty.Moment(trip)), "one slow answer may have waited out a pause")
-	sent := answerSlowly()
-	require.True(t, g.Led(sent+duty.Moment(trip*3/2)))
-	require.False(t, g.Led(sent+duty.Moment(time.Second)))
+func TestALongLeaseNeedsAGrantAndEndsWithTheGate(t *testing.T) {
+	const long = duty.Moment(200 * time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		g, sent := gate.New(func(uint64) {}), duty.Now()
+		g.Acknowledge(1, gate.Ack{Probe: uint64(sent)})
+		require.False(t, g.Led(sent+long/2), "a replica of an earlier release grants nothing")
+		g.Acknowledge(1, gate.Ack{Probe: uint64(sent), Granted: uint64(sent + long)})
+		require.True(t, g.Led(sent+long-1))
+		require.False(t, g.Led(sent+long))
 
-	t.Run("nor a winner's wait", func(t *testing.T) {
-		var overlap error
-		if g.Led(sent + duty.Moment(gate.Succession)) {
-			overlap = errors.New("the lease holds when a winner may serve")
-		}
-		knownbug.Expect(t, "fenced-writer-reads-stale-rows", overlap, "a winner may serve")
+		ctx, end := context.WithCancel(t.Context())
+		end()
+		require.Error(t, g.Run(ctx, nil))
+		require.False(t, g.Led(sent+long/2), "this seat and the other replica may have served by then")
 	})
+}
+
+func TestGrantsHoldUpEveryOtherEpoch(t *testing.T) {
+	ended, end := context.WithCancel(t.Context())
+	end()
+	var grants gate.Grants
+	require.True(t, grants.Outlast(ended, 1), "with no grant, nothing waits")
+	require.True(t, grants.Outlast(ended, 2))
+
+	began := duty.Now()
+	longest := grants.Grant(time.Hour)
+	require.Equal(t, gate.LongLease(time.Hour), longest)
+	grants.Grant(time.Millisecond)
+	require.True(t, grants.Outlast(ended, 2))
+	require.True(t, grants.Outlast(t.Context(), 3))
+	require.GreaterOrEqual(t, time.Duration(duty.Now()-began), longest*5/4)
+
+	began = duty.Now()
+	grants.Assume()
+	require.True(t, grants.Outlast(t.Context(), 3))
+	require.GreaterOrEqual(t, time.Duration(duty.Now()-began), longest*5/4, "a forgotten grant may be to any epoch")
 }

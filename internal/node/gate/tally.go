@@ -29,6 +29,8 @@ type Ack struct {
 	Flushed wal.LSN
 	// Probe is the highest number of a probe that it has seen.
 	Probe uint64
+	// Granted is the end of a long lease by the primary's boot clock, or zero.
+	Granted uint64
 }
 
 // Tally decides which rounds have passed. It has no I/O, clock or goroutine.

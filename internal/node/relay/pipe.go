@@ -25,7 +25,7 @@ import (
 
 // Message types. PostgreSQL uses only letters and digits.
 const (
-	typeProbe    = '?' // a round's number
+	typeProbe    = '?' // its number, and then the long lease that it asks for
 	typeAck      = '!' // a gate.Ack
 	typeCopyData = 'd'
 	typeCopyBoth = 'W'
@@ -77,6 +77,14 @@ func (m message) isCopy(kind byte, size int) bool {
 }
 
 func (m message) uint64At(offset int) uint64 { return order.Uint64(m[headerBytes+offset:]) }
+
+// optionalAt reads a field that earlier releases neither send nor read. It is zero if absent.
+func (m message) optionalAt(offset int) uint64 {
+	if len(m) < headerBytes+offset+8 {
+		return 0
+	}
+	return m.uint64At(offset)
+}
 
 // Where a message of WAL has its first position, and the WAL itself.
 const startAt, dataAt = 1, 25

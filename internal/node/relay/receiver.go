@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/node/gate"
 	"zoneproof/internal/socket"
 	"zoneproof/internal/wal"
 )
@@ -36,6 +37,9 @@ const flushBytes = 4 << 20
 
 // Receiver is the replica's end of one relay.
 type Receiver struct {
+	// Epoch is the primary's. Nothing is acknowledged or confirmed in it while Grants has another's lease.
+	Epoch  wal.Epoch
+	Grants *gate.Grants
 	// Held is the end of the last record on disk. It starts at the settled
 	// position, since an idle primary may send nothing that would tell it.
 	Held wal.LSN
@@ -78,8 +82,8 @@ func (r *Receiver) Run(ctx context.Context, primary net.Conn, walreceiver *net.U
 		<-ctx.Done()
 		return errors.Join(walreceiver.CloseWrite(), walreceiver.SetDeadline(time.Now().Add(exitPatience)))
 	})
-	group.Go(func() error { return r.takeWAL(local) })
-	group.Go(func() error { return r.takeStatus(local) })
+	group.Go(func() error { return r.takeWAL(ctx, local) })
+	group.Go(func() error { return r.takeStatus(ctx, local) })
 	err := group.Wait()
 	if _, drainErr := io.Copy(io.Discard, walreceiver); isTimeout(drainErr) {
 		return ErrLingering
@@ -92,7 +96,7 @@ func isTimeout(err error) bool {
 	return ok && netErr.Timeout()
 }
 
-func (r *Receiver) takeWAL(local *pipe) error {
+func (r *Receiver) takeWAL(ctx context.Context, local *pipe) error {
 	records := tracker{log: r.Log}
 	for {
 		m, err := r.remote.read()
@@ -102,7 +106,7 @@ func (r *Receiver) takeWAL(local *pipe) error {
 		case m.saysGone():
 			return ErrGone
 		case m.is(typeProbe, 8):
-			err = r.acknowledge(0, m.uint64At(0))
+			err = r.acknowledge(ctx, 0, m.uint64At(0), time.Duration(m.optionalAt(8)))
 		default:
 			if err = errors.Join(r.note(&records, m), r.precede(m)); err == nil && local.write(m) != nil {
 				err = ErrRestarted
@@ -143,7 +147,7 @@ func (r *Receiver) precede(m message) error {
 	return r.Precede(end, lags)
 }
 
-func (r *Receiver) takeStatus(local *pipe) error {
+func (r *Receiver) takeStatus(ctx context.Context, local *pipe) error {
 	startup, err := local.readStartup()
 	if err != nil {
 		return errors.Join(ErrRestarted, err)
@@ -158,7 +162,7 @@ func (r *Receiver) takeStatus(local *pipe) error {
 			m = r.leaveNoGap(m)
 		}
 		if m.isCopy(copyStatus, statusBytes) {
-			err = r.acknowledge(wal.LSN(m.uint64At(flushedAt)), 0)
+			err = r.acknowledge(ctx, wal.LSN(m.uint64At(flushedAt)), 0, 0)
 			r.Replayed(wal.LSN(m.uint64At(replayedAt)))
 			// Each status would wake the walsender. It needs one to shut down, and else only a Sender.Prod.
 			if !r.takeSolicitation() {
@@ -201,9 +205,9 @@ func (r *Receiver) takeSolicitation() bool {
 	return solicited
 }
 
-// acknowledge takes a flush report or a probe, and sends an ack if it is news.
+// acknowledge takes a flush report or a probe with the lease that it asks for, and sends an ack if it is news.
 // A flush may end inside a record, which doesn't count until it is whole.
-func (r *Receiver) acknowledge(flush wal.LSN, probe uint64) error {
+func (r *Receiver) acknowledge(ctx context.Context, flush wal.LSN, probe uint64, lease time.Duration) error {
 	r.mu.Lock()
 	whole, _ := slices.BinarySearch(r.unflushed, flush+1)
 	if whole > 0 {
@@ -215,8 +219,12 @@ func (r *Receiver) acknowledge(flush wal.LSN, probe uint64) error {
 	r.probe = max(r.probe, probe)
 	flushed, probed := r.Held, r.probe
 	r.mu.Unlock()
-	if (whole == 0 && probe == 0) || !r.Flushed(flushed) {
+	if (whole == 0 && probe == 0) || !r.Flushed(flushed) || !r.Grants.Outlast(ctx, r.Epoch) {
 		return nil
 	}
-	return r.remote.write(newMessage(typeAck, uint64(flushed), probed))
+	var granted uint64
+	if lease > 0 {
+		granted = probe + uint64(r.Grants.Grant(lease))
+	}
+	return r.remote.write(newMessage(typeAck, uint64(flushed), probed, granted))
 }

@@ -2,12 +2,17 @@ package relay
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/gate"
 	"zoneproof/internal/wal"
 )
 
@@ -36,4 +41,48 @@ func TestAStreamStartsNoLaterThanTheLogsLastSegment(t *testing.T) {
 		require.NoError(t, walreceiver.Close())
 		require.ErrorIs(t, <-ended, ErrRestarted)
 	}
+}
+
+// follow runs a receiver, and returns its primary's end of the connection.
+func follow(t *testing.T, epoch wal.Epoch, grants *gate.Grants) (primary net.Conn, stop func()) {
+	local, walreceiver, err := socketPair()
+	require.NoError(t, err)
+	remote, primary := net.Pipe()
+	receiver := &Receiver{Epoch: epoch, Grants: grants, Flushed: func(wal.LSN) bool { return true }}
+	var running sync.WaitGroup
+	running.Go(func() { _ = receiver.Run(t.Context(), remote, local.(*net.UnixConn)) })
+	_, err = walreceiver.Write([]byte{0, 0, 0, 4})
+	require.NoError(t, err)
+	return primary, func() {
+		_ = walreceiver.Close()
+		running.Wait()
+	}
+}
+
+func TestAReplicaConfirmsNoLaterEpochWhileItsLongLeaseLasts(t *testing.T) {
+	const long = 200 * time.Millisecond
+	var grants gate.Grants
+	sender := NewSender()
+	first := gate.New(sender.Probe)
+	sender.Acknowledged = func(ack gate.Ack) { first.Acknowledge(1, ack) }
+	sender.AskLease(long)
+	walsender, local := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, walsender) }()
+	replica, stop := follow(t, 1, &grants)
+	go func() { _ = sender.Run(t.Context(), replica, local) }()
+	require.Eventually(t, func() bool { return first.Led(duty.Now() + duty.Moment(long/2)) }, time.Minute, time.Millisecond)
+	stop()
+
+	// This primary is of an earlier release, whose probe has only a number.
+	replica, stop = follow(t, 2, &grants)
+	defer stop()
+	second := newPipe(replica)
+	_, err := second.readStartup()
+	require.NoError(t, err)
+	require.NoError(t, second.write(newMessage(typeProbe, 7)))
+	ack, err := second.read()
+	require.NoError(t, err)
+	confirmed := duty.Now()
+	require.Equal(t, newMessage(typeAck, 0, 7, 0), ack)
+	require.False(t, first.Led(confirmed), "both epochs could serve")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,7 @@ type Sender struct {
 	Outrun func() error
 
 	probe atomic.Uint64
+	lease atomic.Int64
 	wake  chan struct{}
 	prod  chan struct{}
 	// streaming says that the walsender has begun a stream, and so takes statuses.
@@ -47,6 +49,9 @@ func (s *Sender) Probe(number uint64) {
 	}
 	chans.Signal(s.wake)
 }
+
+// AskLease has the probes from now on ask for a long lease, or for none if it is zero.
+func (s *Sender) AskLease(lease time.Duration) { s.lease.Store(int64(lease)) }
 
 // Prod makes the walsender look for WAL again. It never blocks.
 //
@@ -122,7 +127,7 @@ func (s *Sender) takeAcks(remote, local *pipe) error {
 		case err != nil:
 			return fmt.Errorf("read from the replica: %w", err)
 		case m.is(typeAck, 16):
-			s.Acknowledged(gate.Ack{Flushed: wal.LSN(m.uint64At(0)), Probe: m.uint64At(8)})
+			s.Acknowledged(gate.Ack{Flushed: wal.LSN(m.uint64At(0)), Probe: m.uint64At(8), Granted: m.optionalAt(16)})
 		default:
 			// A walsender that has gone is sendWAL's to report, after its last words.
 			if err := local.write(m); errors.Is(err, net.ErrClosed) {
@@ -156,7 +161,7 @@ func (s *Sender) sendProbes(ctx context.Context, remote *pipe) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := remote.write(newMessage(typeProbe, s.probe.Load())); err != nil {
+		if err := remote.write(newMessage(typeProbe, s.probe.Load(), uint64(s.lease.Load()))); err != nil {
 			return err
 		}
 	}

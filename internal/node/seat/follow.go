@@ -84,7 +84,9 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, lo
 		return err
 	}
 	newReceiver := func() *relay.Receiver {
-		return &relay.Receiver{Held: held, Log: log, Given: given, Flushed: flushed, Replayed: replayed, Timed: s.instruments.Disk.Add}
+		return &relay.Receiver{
+			Epoch: task.Epoch, Grants: &s.grants, Held: held, Log: log, Given: given, Flushed: flushed, Replayed: replayed, Timed: s.instruments.Disk.Add,
+		}
 	}
 	early := newReceiver()
 	if err := s.standIn(ctx, task, early); errors.Is(err, relay.ErrGone) {

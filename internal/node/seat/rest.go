@@ -87,7 +87,9 @@ func (s *Seat) tick(late time.Duration) {
 	switch {
 	case s.primary != nil:
 		s.primary.quiet += skipped
-		s.primary.tick(s.replicaLags())
+		lags := s.replicaLags()
+		s.primary.tick(lags)
+		s.primary.askLease(nearestReplica(&s.instruments, s.self, lags))
 		s.considerYielding()
 		s.considerMoving()
 		s.rest.lead(&s.primary.vitals, s.replicasCanRest())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,13 +28,16 @@ const (
 	flushBytes = 1 << 20
 	// flushMemory is how long an idle disk is taken to be as it last was.
 	flushMemory = 5 * time.Second
+	// keptTrips are a second's.
+	keptTrips = time.Second / election.TickInterval
 )
 
 // Instruments take the machine's election.Readings. Their owner guards all but Disk.
 type Instruments struct {
 	Disk FlushTimer
 
-	roundTrips [election.Seats]time.Duration
+	// roundTrips has each link's latest first.
+	roundTrips [election.Seats][keptTrips]time.Duration
 	packets    [election.Seats][connections]packets
 	// postgresSkew is how far this seat's PostgreSQL is ahead of its node, and skews how far the peers' are ahead of that.
 	postgresSkew time.Duration
@@ -47,7 +51,7 @@ type Instruments struct {
 func (in *Instruments) Read(self election.Seat) election.Readings {
 	r := election.Readings{Flush: in.Disk.reading(time.Now()), Load: in.load, Queued: in.queued}
 	for _, peer := range self.Peers() {
-		r.Links[peer].RoundTrip, r.Links[peer].Skew = in.roundTrips[peer], clocks.Tolerances(in.skews[peer])
+		r.Links[peer].RoundTrip, r.Links[peer].Skew = in.roundTrips[peer][0], clocks.Tolerances(in.skews[peer])
 		for i := range connections {
 			in.packets[peer][i].addTo(&r.Links[peer])
 		}
@@ -71,11 +75,18 @@ func (in *Instruments) NoteLoad(load election.Load, queued int) {
 
 // NoteEcho takes a peer's answer to a heartbeat. Clock is its Now in microseconds since 1970, or zero.
 func (in *Instruments) NoteEcho(peer election.Seat, roundTrip time.Duration, clock int64) {
-	in.roundTrips[peer], in.skews[peer] = roundTrip, 0
+	trips := &in.roundTrips[peer]
+	copy(trips[1:], trips[:])
+	trips[0], in.skews[peer] = roundTrip, 0
 	if clock != 0 {
 		in.clocks[peer] = peerClock{time.UnixMicro(clock).Add(roundTrip), time.Now()}
 		in.skews[peer] = clocks.Measure(time.UnixMicro(clock), in.Now(), roundTrip).Skew(0)
 	}
+}
+
+// Distance is the quickest of a link's recent round trips, or zero while it has had few. Busy cores delay some, and a slow link all.
+func (in *Instruments) Distance(peer election.Seat) time.Duration {
+	return slices.Min(in.roundTrips[peer][:])
 }
 
 // Count counts a new connection's packets from now on.
