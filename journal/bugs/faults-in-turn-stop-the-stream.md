@@ -27,4 +27,14 @@ or a catalog was rewritten since the slot's start. The earlier faults were not m
 No timing closes it: a seat that lacks a slot is needed for every commit from the moment that the third seat fails. And PostgreSQL makes no slot that starts in the past. A node would have to forge the files of one,
 restart its PostgreSQL, and search the WAL itself for removed catalog rows. That was not built, since a mistake there gives wrong lines where the stream now stops and says so.
 
+These were considered later, by reasoning alone. None was built.
+
+| Other cures | Why not |
+|---|---|
+| While one seat has the only slot, acknowledge a write only once two seats have its lines | A commit that a replica has flushed outlives a failover, acknowledged or not, and rule 12 then reports it as applied. Its lines would still be lost |
+| Also send no WAL until its lines have gone ahead | Only WAL that two zones hold is decoded into the log (rule 15), and a replica can decode only what it was sent. It would take a second, provisional log, and fails if the last slot is a replica's |
+| Let no write begin while there is one slot | Earlier commits may not be decoded yet, so it only narrows the window. With one zone down and one slot lost, writes would stop for the stream's sake |
+| A seat with no slot counts as unproven | The two would then elect nobody without the third. If its disk is gone, the shard needs a vouch and the stream has the same gap |
+| Decode the gap on a restored backup | A slot can't start in the past there either, unless it is made during the replay. That needs backups, their key on a node, and a second PostgreSQL with the whole shard |
+
 **Tests.** `TestAnOpenWriteGivesWayToASecondSlot`, `TestTheLastSlotOutlastsItsSeatsRewind` and `TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound`. `TestTheStreamOutlastsTheLossOfItsLastSlot` is expected to fail.
