@@ -1,6 +1,10 @@
 package differential
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
 
 // Each query compares draws with each other, so that its answer is no matter of luck.
 func testEachDrawIsMadeOnce(t *testing.T, s servers) {
@@ -40,6 +44,12 @@ func testMergesRaiseNoErrorOfTheirOwn(t *testing.T, s servers) {
 	w.must("INSERT INTO searches SELECT i, i % 3, q, ARRAY[q] FROM generate_series(1, 30) i, plainto_tsquery('english', CASE i WHEN 2 THEN 'the' ELSE 'rock' END) q")
 	w.create(`CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false); CREATE TABLE cased (k int, c text COLLATE caseless)`, "cased")
 	w.must("INSERT INTO cased SELECT i, CASE i % 2 WHEN 0 THEN 'a' ELSE 'A' END FROM generate_series(1, 20) i")
+	w.create(`CREATE TYPE asked AS (amount numeric); CREATE TABLE asking (k int, price asked);
+		CREATE FUNCTION is_spelled(asked, asked) RETURNS boolean IMMUTABLE RETURN $1 *= $2`, "asking")
+	w.must("INSERT INTO asking SELECT i, ROW(round(1, i % 2))::asked FROM generate_series(1, 20) i")
+	for _, group := range []string{"price HAVING price *= ROW(1.0)::asked", "price HAVING is_spelled(price, ROW(1.0))"} {
+		assert.Empty(t, w.cluster.must("SELECT FROM (SELECT count(*) FROM asking GROUP BY "+group+") AS groups (n) WHERE n <> 20"), group)
+	}
 	w.same(`SELECT count(*) FROM (SELECT count(*) FROM cased GROUP BY c HAVING c = 'A' COLLATE "C") AS groups (n) WHERE n <> 20`)
 	w.same(lines(`
 		SELECT g, sum(k / g) FROM searches GROUP BY g HAVING g <> 0 AND count(*) > 1

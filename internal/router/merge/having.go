@@ -54,8 +54,8 @@ func (s *splitter) concernsRows(condition *pg.Node, common []*pg.Node) bool {
 	return fit
 }
 
-// plainKeys leaves out those that may group different texts together, as citext does. Other operators
-// than their own could tell a group's rows apart, and PostgreSQL leaves such a condition in HAVING.
+// plainKeys are those of a built-in type, under no collation that groups different texts together. Any other key's
+// rows could be told apart by other operators than its own, and PostgreSQL leaves such a condition in HAVING.
 func (s *splitter) plainKeys(keys []*pg.Node) (plain []*pg.Node, _ error) {
 	if route, err := s.routeOf(s.rows(keys...)); route == nil {
 		return nil, err
@@ -66,7 +66,7 @@ func (s *splitter) plainKeys(keys []*pg.Node) (plain []*pg.Node, _ error) {
 	}
 	columns, err := s.probe(text, len(keys))
 	for i, col := range columns {
-		if col.collation == "" || col.equalsByBytes() && col.oid < firstUserOID {
+		if col.oid < firstUserOID && (col.collation == "" || col.equalsByBytes()) {
 			plain = append(plain, keys[i])
 		}
 	}
