@@ -1,6 +1,10 @@
 package differential
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
 
 // A value that passes between shards keeps its domain, and fails no check that PostgreSQL would not make again.
 func testGatheredDomains(t *testing.T, s servers) {
@@ -26,10 +30,22 @@ func testGatheredDomains(t *testing.T, s servers) {
 		"SELECT show(p) FROM (SELECT p FROM seats UNION SELECT p FROM seats) x",
 		"SELECT ARRAY(SELECT t FROM seats ORDER BY k)::text",
 		"SELECT o.k, s.s, s.r FROM orders o JOIN seats s ON s.k = o.seat")
-	t.Run("under a check that may fail", func(t *testing.T) {
-		w.expectDifference(t, "gathered-value-loses-its-domain", "SELECT 1 / (kind(s) = 'small')::int FROM (SELECT s FROM seats ORDER BY k LIMIT 2) x", `"22012" in place of ""`)
+	w.must("ALTER DOMAIN small DROP CONSTRAINT small_check; ALTER DOMAIN small ADD CHECK (VALUE > 0) NOT VALID; RESET lock_timeout")
+	w.same("SELECT kind(s), kind(r) FROM (SELECT s, r FROM seats ORDER BY k LIMIT 2) x",
+		"SELECT (x.s).kind FROM (SELECT s FROM seats ORDER BY k LIMIT 2) x",
+		"SELECT kind(lag(s) OVER (ORDER BY k)) FROM seats")
+	t.Run("that the role may not name", func(t *testing.T) {
+		w := s.twins(t, "gathered_domains")
+		w.must(`CREATE SCHEMA gathered_private; CREATE DOMAIN gathered_private.code AS int; ALTER TABLE orders ADD code gathered_private.code DEFAULT 1;
+			CREATE ROLE gatherer LOGIN PASSWORD 'pw'; GRANT USAGE ON SCHEMA gathered_domains TO gatherer; GRANT SELECT ON orders TO gatherer`)
+		defer w.must(`REVOKE ALL ON orders FROM gatherer; REVOKE ALL ON SCHEMA gathered_domains FROM gatherer; DROP ROLE gatherer;
+			ALTER TABLE orders DROP code; DROP SCHEMA gathered_private CASCADE`)
+		other := s.as(t, "gatherer")
+		const first = " FROM (SELECT code FROM gathered_domains.orders ORDER BY k LIMIT 2) x"
+		other.same("SELECT code + 1" + first)
+		other.cluster.refused("SELECT gathered_domains.kind(code)" + first)
 	})
-	w.must("RESET lock_timeout; ALTER DOMAIN small DROP CONSTRAINT small_check")
+	w.must("ALTER DOMAIN small DROP CONSTRAINT small_check")
 	w.script("SELECT", `
 		UPDATE orders o SET label = show(p) FROM seats s WHERE s.k = o.seat RETURNING o.k, label
 		INSERT INTO orders SELECT o.k + 20, 1, show(p) FROM orders o JOIN seats s ON s.k = o.seat WHERE o.k < 10 RETURNING k, label
@@ -52,10 +68,18 @@ func testGatheredRows(t *testing.T, s servers) {
 		"SELECT kind(x.s) FROM (SELECT DISTINCT s FROM orders o JOIN seats s ON s.k = o.seat ORDER BY s) x",
 		"SELECT kind(x.s) FROM (SELECT s FROM orders o JOIN seats s ON s.k = o.seat) x",
 		"SELECT (SELECT kind(s) FROM seats s WHERE s.k = o.seat), (SELECT kind(s) FROM orders s WHERE s.k = o.seat) FROM orders o")
-	t.Run("under an alias that a subquery repeats", func(t *testing.T) {
-		w.expectDifference(t, "gathered-value-loses-its-domain", "SELECT 1 / (kind(s) = 'seats')::int FROM orders o JOIN seats s ON s.k = o.seat"+
-			" WHERE EXISTS (SELECT FROM orders s WHERE s.k = o.seat)", `"22012" in place of ""`)
-	})
+	w.must("CREATE VIEW best AS SELECT * FROM seats ORDER BY k LIMIT 7; CREATE VIEW kinds AS SELECT k, kind(b.*) FROM best b")
+	w.same("SELECT kind(b), b.kind, b, (b).k FROM orders o LEFT JOIN best b ON b.k = o.seat",
+		"SELECT kind(best) FROM best",
+		"TABLE kinds",
+		"SELECT to_jsonb(b) FROM best b (x, y)",
+		"SELECT array_agg(s ORDER BY s.k)::text FROM orders o JOIN seats s ON s.k = o.seat",
+		"SELECT kind(1), (s).k, s IS NULL, to_jsonb(s), s.* FROM orders o JOIN seats s ON s.k = o.seat WHERE EXISTS (SELECT FROM orders s WHERE s.k = o.seat)",
+		"SELECT kind(v) FROM orders o JOIN seats v ON v.k = o.seat")
+	w.cluster.refused("SELECT kind(s) FROM orders o JOIN seats s ON s.k = o.seat WHERE EXISTS (SELECT FROM orders s WHERE s.k = o.seat)",
+		"SELECT kind(s) FROM orders o JOIN seats s ON s.k = o.seat GROUP BY s",
+		"SELECT (s).kind FROM orders o JOIN seats s ON s.k = o.seat",
+		"SELECT kind(s), (SELECT 1 AS s) FROM orders o JOIN seats s ON s.k = o.seat")
 	w.must("CREATE CAST (seats AS text) WITH FUNCTION named(seats)")
 	w.script("SELECT", `
 		SELECT s::text FROM orders o JOIN seats s ON s.k = o.seat
@@ -80,15 +104,13 @@ func testGatheredUnchecked(t *testing.T, s servers) {
 	w.must(`ALTER DOMAIN tags ADD CHECK (cardinality(VALUE) < 4) NOT VALID; ALTER DOMAIN email ADD CHECK (VALUE LIKE '%@%') NOT VALID;
 		ALTER DOMAIN cents ADD CHECK (VALUE > 0) NOT VALID`)
 	w.same("SELECT a.*, b.* FROM a JOIN b ON a.k = b.j",
-		"SELECT v, count(*), ARRAY[min(j)], ARRAY[v[1], v::text] FROM a GROUP BY v",
+		"SELECT v, count(*), v[1], v::text FROM a WHERE j = ANY (ARRAY[2, 8]) GROUP BY v",
 		"SELECT k, v, row_number() OVER (ORDER BY k) FROM a",
-		"SELECT m, show(a.k), show(upper(m)), a.k + b.k FROM a JOIN b ON a.k = b.j",
 		"SELECT same(a.k), json_build_object('b', b)::text, b::text FROM a JOIN b ON a.k = b.j",
-		"SELECT x::text FROM a JOIN b x (q, r) ON a.k = r",
-		"SELECT m, show(k), k + k, same(k), x::text FROM (SELECT * FROM b ORDER BY k LIMIT 2) x",
+		"SELECT m, same(k), x::text FROM (SELECT * FROM b ORDER BY k LIMIT 2) x",
 		"SELECT same(a.k), json_build_object('a', a, 'b', b)::text FROM a JOIN b ON a.j = b.j",
 		// These can tell, and their values pass.
-		"SELECT show(p), m FROM a JOIN b ON a.k = b.j",
+		"SELECT show(p) FROM a JOIN b ON a.k = b.j",
 		"SELECT p + p FROM a GROUP BY p",
 		"SELECT p BETWEEN p AND lag(p, 1, p) OVER (ORDER BY k) FROM a",
 		"SELECT show(j) FROM (SELECT p AS j FROM a ORDER BY k LIMIT 3) x",
@@ -96,9 +118,11 @@ func testGatheredUnchecked(t *testing.T, s servers) {
 		"SELECT ARRAY(SELECT v FROM a WHERE k < 4 ORDER BY k)::text",
 		"SELECT a.k, named(c) FROM a LEFT JOIN c ON c.k = a.j",
 		"SELECT to_jsonb(x) FROM a JOIN c x (q, r) ON q = a.j")
-	t.Run("where the statement can tell", func(t *testing.T) {
-		w.expectDifference(t, "gathered-value-loses-its-domain", "SELECT show(m) FROM (SELECT m FROM b ORDER BY k LIMIT 2) x", `"23514" in place of ""`)
-	})
+	// These can tell, wherever their values go, and some value fails.
+	for _, sql := range []string{"SELECT show(m) FROM (SELECT m FROM b ORDER BY k LIMIT 2) x", "SELECT m, show(a.k) FROM a JOIN b ON a.k = b.j",
+		"SELECT v, ARRAY[min(j)] FROM a GROUP BY v", "SELECT x::text FROM a JOIN b x (q, r) ON a.k = r"} {
+		assert.Equal(t, "23514", w.cluster.do(request{sql: sql}).Code, sql)
+	}
 	w.script("SELECT", `
 		UPDATE a SET v = x.v[1:3] FROM (SELECT k, v, p FROM a WHERE cardinality(v) > 3 ORDER BY k LIMIT 3 FOR UPDATE) x WHERE x.k = a.k
 		UPDATE a SET v = ARRAY[show(x.p)] FROM (SELECT k, v, p FROM a WHERE cardinality(v) > 3 ORDER BY k LIMIT 3 FOR UPDATE) x WHERE x.k = a.k`, "a")

@@ -23,9 +23,11 @@ func (x *Execution) Carriage(query string, width int) (c Carriage, _ error) {
 	if err != nil {
 		return c, err
 	}
-	prober := &compiler{Execution: x, carries: true}
-	prober.notePasses(stmt)
+	prober := &compiler{Execution: x, carries: true, tells: tellsTypes(stmt)}
 	columns, err := prober.probe(text{sql: query}, width)
+	if err != nil {
+		return c, err
+	}
 	for _, col := range columns {
 		cast := "::" + col.typeName
 		if col.collation != "" {
@@ -34,5 +36,5 @@ func (x *Execution) Carriage(query string, width int) (c Carriage, _ error) {
 		c.Casts, c.Inexact = append(c.Casts, cast), append(c.Inexact, col.inexact)
 		c.Domains, c.Collations = append(c.Domains, col.domain), append(c.Collations, col.collation)
 	}
-	return c, err
+	return c, checkDomains(columns)
 }

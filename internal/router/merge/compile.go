@@ -56,8 +56,8 @@ type compiler struct {
 	carries bool
 	// hashed says that some text has a lookup.
 	hashed bool
-	// passes are those of the whole statement.
-	passes map[pass]bool
+	// tells is the whole statement's tellsTypes.
+	tells string
 }
 
 // Compile cuts a SELECT, or the EXPLAIN of one, into steps that suit the execution's keys.
@@ -101,14 +101,15 @@ func (c *compiler) resolveNames(query *pg.Node) error {
 		return err
 	}
 	c.dropSchemas(query)
-	if err := c.expandViews(query, 0); err != nil {
+	views, err := c.expandViews(query, 0)
+	if err != nil {
 		return err
 	}
 	if err := checkSize(query, len(c.SQL)+c.expanded); err != nil {
 		return err
 	}
-	c.notePasses(query)
-	return nil
+	c.tells = tellsTypes(query)
+	return c.typeViews(query.GetSelectStmt(), views)
 }
 
 // parse fails at once for a statement that could not be written out again.

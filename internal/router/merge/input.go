@@ -34,8 +34,9 @@ type column struct {
 	// oid is that of its type on some shard. PostgreSQL checks only its own types'.
 	oid      uint32
 	typeName string
-	// domain, unless it is empty, has that type as its base.
-	domain string
+	// domain, unless it is empty, has that type as its base. Unnamed says that there is one that is needed, but can't be named.
+	domain  string
+	unnamed bool
 	// collation is empty if the type has none, and bytewise says that it sorts as bytes do.
 	collation string
 	bytewise  bool
@@ -87,6 +88,9 @@ func (c *compiler) render(stmt *pg.SelectStmt) (t text, err error) {
 		if in.step == nil && err == nil {
 			in.step, in.columns, err = in.compile()
 			in.compile = nil
+		}
+		if err == nil {
+			err = checkDomains(in.columns)
 		}
 		names := make([]string, len(in.columns))
 		for i, col := range in.columns {
@@ -157,7 +161,7 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 	for i, name := range names {
 		rows[i] = fmt.Sprintf(probeRow, i, name)
 	}
-	sql := fmt.Sprintf(probeSQL, c.passesSQL(), query.sql, strings.Join(names, ", "), strings.Join(rows, ", "))
+	sql := fmt.Sprintf(probeSQL, c.tells, query.sql, strings.Join(names, ", "), strings.Join(rows, ", "))
 	pages, err := c.Shards.Run(nil, Statement{SQL: sql, Params: make([][]byte, query.paramCount())}, 0)
 	if err != nil {
 		return nil, err
@@ -167,6 +171,7 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 		oid, _ := strconv.ParseUint(string(values[0]), 10, 32) // PostgreSQL printed it
 		col := column{name: names[i], oid: uint32(oid), typeName: string(values[1]), collation: string(values[2]), inexact: values[6][0] == 't'}
 		col.asText, col.domain = col.inexact || values[3][0] == 't', string(values[7])
+		col.unnamed = values[7] != nil && col.domain == ""
 		if values[4][0] == 't' && (!c.carries || col.oid != regclassOID) {
 			return nil, cannotMerge("sorting, grouping or aggregating values of type " + col.typeName)
 		}

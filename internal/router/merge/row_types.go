@@ -3,7 +3,6 @@ package merge
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -13,44 +12,39 @@ import (
 	"zoneproof/internal/terse"
 )
 
-// A gathered table becomes a subquery, whose whole row is an anonymous record. Users' functions, operators and
-// casts can tell that from the table's own type, so where there are any, each use of the row is cast to it.
-// That checks its columns' domains again. If a check may fail, the row must itself be handed to one of them.
+// A gathered table, or a view that is written out, becomes a subquery, whose whole row is an anonymous record. If the statement
+// may tell that from the relation's own type, each use of the row is cast to it, which checks its columns' domains again.
 
-// rowTypeSQL names a table's type, and says whether a user has made a cast from that, and whether a check of its columns'
-// domains may fail. Last, it says whether the statement hands the row to what is declared for that type.
-const rowTypeSQL = `SELECT d.oid::pg_catalog.regtype, has_cast, EXISTS (WITH RECURSIVE types (oid) AS (
-		SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) d.typrelid AND NOT attisdropped
-		UNION SELECT b.typbasetype FROM types JOIN pg_catalog.pg_type b ON b.oid OPERATOR(pg_catalog.=) types.oid AND b.typtype OPERATOR(pg_catalog.=) 'd')
-		SELECT FROM types d WHERE NOT ` + alwaysPassesSQL + `),
-	EXISTS (SELECT FROM %s WHERE passed OPERATOR(pg_catalog.=) ANY (ARRAY[%s, '` + anyName + `']::pg_catalog.name[])
-		AND (has_cast AND taker OPERATOR(pg_catalog.=) '` + castTaker + `' OR ` + operatorTakesSQL + ` OR ` + functionTakesSQL + `))
-FROM pg_catalog.pg_type d, LATERAL (SELECT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE castsource OPERATOR(pg_catalog.=) ANY (ARRAY[d.oid, d.typarray]))) AS casts (has_cast)
-WHERE typrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass`
+// rowTypeSQL names a relation's type, if a user has made a cast from that, if its columns are renamed, or by tellsSQL.
+const rowTypeSQL = `SELECT d.oid::pg_catalog.regtype FROM pg_catalog.pg_type d WHERE typrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass
+	AND (EXISTS (SELECT FROM pg_catalog.pg_cast WHERE castsource OPERATOR(pg_catalog.=) ANY (ARRAY[d.oid, d.typarray])) OR %t OR %s)`
 
 // blindToTypes give the same for a record, so their argument is spared the cast.
 var blindToTypes = terse.SetOf(`count json_agg jsonb_agg row_to_json to_json to_jsonb`)
 
-// typeRows rewrites the uses of a member's whole row in its query. It leaves alone a name that may mean something else.
+// typeRows rewrites the uses of a member's whole row in its query. It refuses one that it can't be sure of.
 func (g *gatherer) typeRows(m *member, level *pg.SelectStmt) error {
-	if m.table == nil || countNames(level)[m.alias] != 1 {
+	if m.table == nil {
 		return nil
 	}
-	uses := g.wholeRows(m, level)
-	if len(uses) == 0 {
+	exposed := g.exposedRows(m, level)
+	if len(exposed) == 0 {
 		return nil
 	}
-	pages, err := g.Shards.Run(nil, Statement{SQL: fmt.Sprintf(rowTypeSQL, g.passesSQL(), pgsql.Literal(m.alias), pgsql.Literal(ast.Spelled(m.table)))}, 0)
+	pages, err := g.Shards.Run(nil, Statement{SQL: fmt.Sprintf(rowTypeSQL, pgsql.Literal(ast.Spelled(m.table)), m.renames(), g.tells)}, 0)
 	if err != nil || len(pages[0].Rows) == 0 {
 		return err
 	}
-	facts := valuesIn(pages[0].Rows[0])
-	hasCast, mayFail, isTaken := facts[1][0] == 't', facts[2][0] == 't', facts[3][0] == 't'
-	if !hasCast && !m.renames() && !g.callsUsers(m) || mayFail && !isTaken && !g.showsRenamed(m) {
-		return nil
+	uses := g.wholeRows(m, level)
+	for _, use := range uses {
+		delete(exposed, use)
+	}
+	if len(exposed) > 0 {
+		return unsupported("this use of the whole row of "+m.alias+" is not supported across shards in a statement that may need the row's type",
+			"Give the table an alias that no other table or column has, and don't group by its row. Or name its columns one by one.")
 	}
 	// The cast would make a row of nulls of an outer join's null. The ELSE gives the output its name.
-	typed, err := g.Planner.Parse(fmt.Sprintf("SELECT CASE WHEN pg_catalog.num_nulls(%[1]s.*) OPERATOR(pg_catalog.=) 1 THEN NULL ELSE (%[1]s.*)::%[2]s END", quoted(m.alias), facts[0]))
+	typed, err := g.Planner.Parse(fmt.Sprintf("SELECT CASE WHEN pg_catalog.num_nulls(%[1]s.*) OPERATOR(pg_catalog.=) 1 THEN NULL ELSE (%[1]s.*)::%[2]s END", quoted(m.alias), valuesIn(pages[0].Rows[0])[0]))
 	if err != nil {
 		return err
 	}
@@ -65,14 +59,49 @@ func (g *gatherer) typeRows(m *member, level *pg.SelectStmt) error {
 	return nil
 }
 
-// wholeRows lists the values t and t.*, and the calls t.f. It lists none if the rows are grouped by one, which a cast would not match.
+// exposedRows has all that may be the member's whole row, except in the places where a record is sure to do as well.
+func (g *gatherer) exposedRows(m *member, level *pg.SelectStmt) map[*pg.Node]bool {
+	exposed := map[*pg.Node]bool{}
+	isColumn := hasField(m.fields, m.alias) || slices.ContainsFunc(level.GetFromClause(), func(item *pg.Node) bool { return g.surelyHas(item, m.alias) })
+	walk(level, func(parent proto.Message) bool {
+		ast.EachChild(parent, func(child proto.Message) {
+			node, _ := child.(*pg.Node)
+			qualifier, name := lastTwo(node.GetColumnRef().GetFields())
+			mayBeRow := qualifier == m.alias && name == "" || qualifier == "" && name == m.alias && !isColumn
+			if mayBeRow && !g.takesRecord(m, parent, node) || g.callsOnRow(m, node.GetColumnRef()) {
+				exposed[node] = true
+			}
+		})
+		return true
+	})
+	return exposed
+}
+
+// takesRecord is true where a row is only tested, sorted, grouped or taken apart.
+func (g *gatherer) takesRecord(m *member, parent proto.Message, row *pg.Node) bool {
+	switch parent := parent.(type) {
+	case *pg.NullTest, *pg.SortBy, *pg.SelectStmt, *pg.WindowDef:
+		return true
+	case *pg.ResTarget, *pg.RowExpr:
+		return bareName(row) == ""
+	case *pg.FuncCall:
+		return g.isBlind(m, parent)
+	case *pg.A_Indirection:
+		first := parent.GetIndirection()[0]
+		return first.GetAStar() != nil || hasField(m.fields, first.GetString_().GetSval())
+	}
+	return false
+}
+
+// wholeRows lists the values t and t.*, and the calls t.f. It lists none if t may be another table, or if the rows are grouped by one,
+// which a cast would not match.
 func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) {
 	mayBeColumn := (&columnSearch{compiler: g.compiler, name: m.alias, seen: map[*pg.CommonTableExpr]bool{}}).mayHave(g.whole)
 	isRow := func(node *pg.Node) bool {
 		qualifier, name := lastTwo(node.GetColumnRef().GetFields())
 		return qualifier == m.alias && name == "" || qualifier == "" && name == m.alias && !mayBeColumn
 	}
-	if slices.ContainsFunc(level.GetGroupClause(), isRow) {
+	if countNames(level)[m.alias] != 1 || slices.ContainsFunc(level.GetGroupClause(), isRow) {
 		return nil
 	}
 	// Under DISTINCT, what is sorted must be spelled as what is returned.
@@ -111,9 +140,10 @@ func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) 
 // takesValue is false where t.* may stand for its columns, or t for an output.
 func takesValue(parent proto.Message, row *pg.Node) bool {
 	switch parent.(type) {
-	case *pg.FuncCall, *pg.NamedArgExpr, *pg.TypeCast, *pg.A_Expr, *pg.A_ArrayExpr, *pg.CoalesceExpr, *pg.MinMaxExpr, *pg.CaseExpr, *pg.CaseWhen:
+	case *pg.FuncCall, *pg.NamedArgExpr, *pg.TypeCast, *pg.A_Expr, *pg.A_ArrayExpr, *pg.CoalesceExpr, *pg.MinMaxExpr, *pg.CaseExpr, *pg.CaseWhen,
+		*pg.JsonValueExpr, *pg.SubLink:
 		return true
-	case *pg.ResTarget:
+	case *pg.ResTarget, *pg.RowExpr:
 		return bareName(row) != ""
 	}
 	return false
@@ -121,16 +151,6 @@ func takesValue(parent proto.Message, row *pg.Node) bool {
 
 // renames is true if the query has other names for the table's columns. A record would have those.
 func (m *member) renames() bool { return len(m.table.GetAlias().GetColnames()) > 0 }
-
-// showsRenamed is true if such a row is made into JSON, which would show those names.
-func (g *gatherer) showsRenamed(m *member) bool {
-	for p := range g.passes {
-		if m.renames() && p.name == m.alias && strings.Contains(p.taker, "json") {
-			return true
-		}
-	}
-	return false
-}
 
 func (g *gatherer) isBlind(m *member, call *pg.FuncCall) bool {
 	return blindToTypes[ast.NameOf(call.GetFuncname()).Builtin()] && !g.isUsers(call.GetFuncname()) && len(call.GetArgs()) == 1 && !m.renames()
@@ -140,21 +160,6 @@ func (g *gatherer) isBlind(m *member, call *pg.FuncCall) bool {
 func (g *gatherer) callsOnRow(m *member, ref *pg.ColumnRef) bool {
 	qualifier, name := lastTwo(ref.GetFields())
 	return qualifier == m.alias && name != "" && !hasField(m.fields, name) && g.isUsers(dotted(name))
-}
-
-// callsUsers reports whether the query may call a user's function or operator.
-func (g *gatherer) callsUsers(m *member) bool {
-	return ast.Holds(g.whole, func(node proto.Message) bool {
-		switch node := node.(type) {
-		case *pg.FuncCall:
-			return g.isUsers(node.GetFuncname())
-		case *pg.A_Expr:
-			return g.isUsers(node.GetName())
-		case *pg.ColumnRef:
-			return g.callsOnRow(m, node)
-		}
-		return false
-	})
 }
 
 func (c *compiler) isUsers(name []*pg.Node) bool {

@@ -10,25 +10,50 @@ import (
 	"zoneproof/internal/sql/deparser"
 )
 
+// expandedView is a view that has become a subquery in the FROM of level.
+type expandedView struct {
+	*member
+	level *pg.SelectStmt
+}
+
 // expandViews puts its query in the place of each view whose shards' rows don't add up to its own.
 // A view reads its tables with its owner's privileges and policies, so this is only for the owner.
 // Depth is that of the query in the whole statement.
-func (c *compiler) expandViews(query *pg.Node, depth int) (err error) {
+func (c *compiler) expandViews(query *pg.Node, depth int) (views []expandedView, err error) {
 	ctes := allWithNames(query)
-	var visit func(m proto.Message, depth int)
-	visit = func(m proto.Message, depth int) {
+	var visit func(m proto.Message, level *pg.SelectStmt, depth int)
+	visit = func(m proto.Message, level *pg.SelectStmt, depth int) {
+		if stmt, ok := m.(*pg.SelectStmt); ok {
+			level = stmt
+		}
 		switch item, _ := m.(*pg.Node); {
 		case err != nil:
 		case depth > deparser.MaxTreeDepth:
 			err = errTooComplex
 		case item.GetRangeVar() == nil:
-			ast.EachChild(m, func(child proto.Message) { visit(child, depth+1) })
+			ast.EachChild(m, func(child proto.Message) { visit(child, level, depth+1) })
 		case !mentions(item, ctes):
-			err = c.expandView(item, depth)
+			var more []expandedView
+			more, err = c.expandView(item, level, depth)
+			views = append(views, more...)
 		}
 	}
-	visit(query, depth)
-	return err
+	visit(query, nil, depth)
+	return views, err
+}
+
+// typeViews gives their types back to the whole rows of views, as to those of gathered tables.
+func (c *compiler) typeViews(query *pg.SelectStmt, views []expandedView) error {
+	if len(views) == 0 {
+		return nil
+	}
+	g := gatherer{compiler: c, whole: query, names: countNames(query)}
+	for _, view := range views {
+		if err := g.typeRows(view.member, view.level); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // allWithNames lists the WITH queries at every level of a tree.
@@ -40,32 +65,37 @@ func allWithNames(tree proto.Message) (names []string) {
 }
 
 // A definition names each relation with its schema, so no WITH query around it can take one's place.
-func (c *compiler) expandView(item *pg.Node, depth int) error {
+func (c *compiler) expandView(item *pg.Node, level *pg.SelectStmt, depth int) ([]expandedView, error) {
 	name := item.GetRangeVar()
 	view := c.Planner.Table(c.Scope, name)
 	if view == nil || view.Definition == "" || view.Owner != c.Scope.Role {
-		return nil
+		return nil, nil
 	}
 	if plain, err := c.routeOf(newSelect(nil, item)); plain != nil || err != nil {
-		return err
+		return nil, err
 	}
 	c.expanded += len(view.Definition)
 	if err := c.spend(len(view.Definition)); err != nil {
-		return err
+		return nil, err
 	}
 	definition, err := c.Planner.Parse(view.Definition)
 	if err != nil {
-		return errSyntax
+		return nil, errSyntax
 	}
 	if err := checkMergeable(definition); err != nil {
-		return err
+		return nil, err
 	}
 	forgetLocations(definition)
 	c.keepBuiltins(definition)
 	renamed := name.GetAlias().GetColnames()
 	columns := slices.Concat(renamed, dotted(view.Columns[min(len(renamed), len(view.Columns)):]...))
 	item.Node = subquery(definition.GetSelectStmt(), aliasOf(name), columns...).GetNode()
-	return c.expandViews(definition, depth+2)
+	m := &member{alias: aliasOf(name), table: name}
+	for _, column := range columns {
+		m.fields = append(m.fields, Field{Name: column.GetString_().GetSval()})
+	}
+	inner, err := c.expandViews(definition, depth+2)
+	return append(inner, expandedView{m, level}), err
 }
 
 // overloaded are the operators that an extension, intarray, defines for operands which PostgreSQL's own take too. No catalog lists them.
