@@ -10,6 +10,6 @@
 
 **Cost.** Those keys are read once more. A `REINDEX` that no transaction holds has rebuilt the index by the time that it fails.
 
-**Limit.** Nothing is compared above `READ COMMITTED`, or for a role that may not read all the table's rows. Refusing those would have stopped sound rebuilds.
+**Refused.** Nothing can be compared above `READ COMMITTED`, or for a role that may not read all the table's rows. Such a `REINDEX` at first went through unchecked, so as not to stop sound rebuilds. It now gets 0A000 before it starts.
 
-**Test.** `other rows/rebuilt index`, in `TestSpanningConstraints`. The two `index rebuilt` subtests beside it show the limit, as expected failures.
+**Tests.** `other rows`, in `TestSpanningConstraints`.

@@ -119,13 +119,17 @@ func testLateChecksOfOtherRows(t *testing.T, s servers) {
 	t.Run("index rebuilt above read committed", func(t *testing.T) {
 		w := s.twins(t, "other_rows")
 		w.must("SET default_transaction_isolation = 'repeatable read'")
-		w.expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX once", `"" in place of "23505"`)
+		w.cluster.refused("REINDEX INDEX once", "REINDEX TABLE seats", "REINDEX SCHEMA other_rows", "REINDEX INDEX CONCURRENTLY once")
+		w.same("REINDEX TABLE orders")
+		w.sameInOrder("REINDEX TABLE CONCURRENTLY orders", "CREATE SCHEMA no_rows", "REINDEX SCHEMA no_rows", "DROP SCHEMA no_rows")
 	})
 	t.Run("index rebuilt by a role that may not read", func(t *testing.T) {
 		w := s.twins(t, "other_rows")
 		w.must("CREATE ROLE rebuilder LOGIN PASSWORD 'pw'; GRANT USAGE ON SCHEMA other_rows TO rebuilder; GRANT MAINTAIN ON seats TO rebuilder")
 		defer w.must("REVOKE ALL ON seats FROM rebuilder; REVOKE ALL ON SCHEMA other_rows FROM rebuilder; DROP ROLE rebuilder")
-		s.as(t, "rebuilder").expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX other_rows.once", `"" in place of "23505"`)
+		rebuilder := s.as(t, "rebuilder")
+		rebuilder.cluster.refused("REINDEX INDEX other_rows.once")
+		rebuilder.same("REINDEX TABLE other_rows.orders")
 	})
 	t.Run("rebuilt index", func(t *testing.T) {
 		rebuild := func(want string) {
