@@ -10,28 +10,22 @@ import (
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/lexer"
-	"zoneproof/internal/terse"
 )
 
 // Tools that dump or compare schemas would take a shard's guards, and its own schema, for the
 // user's, and try to create or drop them. They name the catalogs with no schema, so such a
 // name leaves those out. psql and pg_dump write pg_catalog, or use system columns, and see all.
-var withoutOwn = func() map[string]string {
-	const noGuard = " OPERATOR(pg_catalog.<>) ALL ('{zoneproof_guard,zoneproof_awaits_key,zoneproof_next_round}')"
-	queries := map[string]string{
-		"pg_constraint": "SELECT * FROM pg_catalog.pg_constraint WHERE conname" + noGuard,
-		"pg_namespace":  "SELECT * FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.<>) 'zoneproof'",
-	}
-	for view := range terse.SetOf(`table_constraints check_constraints constraint_column_usage check_constraint_routine_usage`) {
-		queries[view] = "SELECT * FROM information_schema." + view + " WHERE constraint_name" + noGuard
-	}
-	return queries
-}()
+// The shard's views leave them out by themselves, but for pg_views.
+var withoutOwn = map[string]string{
+	"pg_constraint": "SELECT * FROM pg_catalog.pg_constraint WHERE conname OPERATOR(pg_catalog.<>) ALL ('{zoneproof_guard,zoneproof_awaits_key,zoneproof_next_round}')",
+	"pg_namespace":  "SELECT * FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.<>) 'zoneproof'",
+	"pg_views":      "SELECT * FROM pg_catalog.pg_views WHERE schemaname OPERATOR(pg_catalog.<>) 'zoneproof'",
+}
 
 // hideOwn takes a system relation. A statement that asks for something of zoneproof's by name gets it.
 func (u *statisticsUses) hideOwn(v *pg.RangeVar) {
 	name, sql := v.GetRelname(), u.Text.SQL
-	if withoutOwn[name] == "" || v.GetSchemaname() == ast.SystemSchema || !u.InStatement() || u.needsRealTable(v) {
+	if withoutOwn[name] == "" || v.GetSchemaname() == ast.SystemSchema && name != "pg_views" || !u.InStatement() || u.needsRealTable(v) {
 		return
 	}
 	u.Exact = true // the literals decide

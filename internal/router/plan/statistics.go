@@ -310,7 +310,7 @@ func (p *Plan) WithGathered(sql string, grow func(bytes int) error, gather func(
 // qualifiesGathered reports whether a token is the schema in a column's name such as pg_catalog.pg_class.reltuples.
 func (p *Plan) qualifiesGathered(words lexer.Phrase, i int) bool {
 	schema := words.Name(i)
-	return (schema == ast.SystemSchema || schema == "information_schema") && words.Word(i-1) != "." && words.Word(i+1) == "." && words.Word(i+3) == "." &&
+	return schema == ast.SystemSchema && words.Word(i-1) != "." && words.Word(i+1) == "." && words.Word(i+3) == "." &&
 		slices.ContainsFunc(p.gathered, func(use gatheredUse) bool { return !use.call && !use.aliased && use.name == words.Name(i+2) })
 }
 

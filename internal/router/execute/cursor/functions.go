@@ -76,6 +76,6 @@ func shardsWith(s *executor.Env, condition string) (having []int, err error) {
 
 // IsOn asks one shard whether it has a cursor whose name meets a condition.
 func IsOn(s *executor.Env, shard int, condition string) (bool, error) {
-	output, err := s.Co.Ask(txn.Question{Step: wire.Step{SQL: "SELECT FROM pg_catalog.pg_cursors WHERE name " + condition}, Shard: shard})
+	output, err := s.Co.Ask(txn.Question{Step: wire.Step{SQL: "SELECT FROM pg_catalog.pg_cursor() WHERE name " + condition}, Shard: shard})
 	return len(output.Rows()) > 0, err
 }
