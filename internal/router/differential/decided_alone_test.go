@@ -93,8 +93,24 @@ func testDefaultTimeUnderATrigger(t *testing.T, s servers) {
 		CREATE FUNCTION chronicle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO chronicle (k) VALUES (new.k); RETURN NULL; END';
 		CREATE TRIGGER chronicle AFTER INSERT ON feats FOR EACH ROW EXECUTE FUNCTION chronicle()`)
 	c.must(keys.Replace("INSERT INTO feats VALUES (KB)"))
-	err := c.do(request{sql: keys.Replace("INSERT INTO feats VALUES (KA), (KB)")}).err
-	knownbug.Expect(t, "triggers-default-time-is-refused", err, "not supported on this transaction's second shard")
+	for _, change := range []string{
+		"INSERT INTO feats VALUES (KA), (KB)",
+		"INSERT INTO feats VALUES (KA); SELECT pg_sleep(0.01); INSERT INTO feats VALUES (KB)",
+		"INSERT INTO feats SELECT k FROM unnest(ARRAY[KB, KA]) k",
+		"INSERT INTO chronicle VALUES (KA, NULL), (KB, NULL); UPDATE chronicle SET at = DEFAULT",
+	} {
+		c.must("DELETE FROM chronicle")
+		c.must(keys.Replace("BEGIN; " + change))
+		assert.Equal(t, [][]string{{"2", "2"}}, c.must("SELECT count(*), count(*) FILTER (WHERE at = now()) FROM chronicle"), change)
+		c.must("COMMIT")
+	}
+	c.must("DELETE FROM chronicle; ALTER TABLE feats ADD made timestamptz DEFAULT CURRENT_TIMESTAMP; ALTER TABLE chronicle ALTER at SET DEFAULT transaction_timestamp() - '1 s'::interval")
+	c.must(keys.Replace("INSERT INTO feats VALUES (KA), (KB)"))
+	assert.Equal(t, [][]string{{"2"}}, c.must("SELECT count(*) FROM feats JOIN chronicle USING (k) WHERE at + '1 s' = made"))
+	for _, own := range []string{"CURRENT_TIMESTAMP", "greatest(now(), 'now'::text::timestamptz)", "greatest(now(), LOCALTIMESTAMP)"} {
+		c.must("ALTER TABLE chronicle ALTER at SET DEFAULT " + own)
+		c.refused(keys.Replace("INSERT INTO feats VALUES (KA), (KB)"))
+	}
 }
 
 // An insert whose trigger waits on the first shard must hold no such lock on the second.

@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/lexer"
+	"zoneproof/internal/sql/timeword"
 	"zoneproof/internal/terse"
 )
 
@@ -113,6 +114,17 @@ func clockUses(p lexer.Phrase) iter.Seq[clockUse] {
 			}
 		}
 	}
+}
+
+// readsOnlyWrappedClock is true of a stored expression whose every reading of the time is one that a shard wraps.
+func readsOnlyWrappedClock(sql string) bool {
+	wrapped := false
+	for use := range clockUses(lexer.Tokenize(sql)) {
+		if wrapped = use.name == "now" || use.name == "transaction_timestamp"; !wrapped {
+			return false
+		}
+	}
+	return wrapped && !timeword.InCode(sql)
 }
 
 // replaceClocks gives each use of the time the text that a function returns for it.

@@ -48,14 +48,20 @@ func (u *drawUses) noteDefaults(stmt *pg.InsertStmt, given []confine.Column, out
 	u.Add(effect.Advances)
 	used := func(table *catalog.Relation, name string) bool { return takesDefault(table, stmt, given, name) }
 	u.noteNumbered(stmt.GetRelation(), used)
-	timed := u.Names.HasTimedDefault(stmt.GetRelation(), used)
 	// The defaults of the table under a view are unknown.
 	u.AddIf(slices.ContainsFunc(u.Names.Meanings(stmt.GetRelation()), func(r *catalog.Relation) bool { return r.Kind == catalog.View }), effect.HiddenClock)
 	if outermost && !u.InCode && u.plan.Tag == "INSERT" {
-		u.AddIf(timed, effect.DefaultClock)
+		u.AddIf(len(u.Names.TimedDefaults(stmt.GetRelation(), used)) > 0, effect.DefaultClock)
 		u.Add(effect.MayFill)
 	} else {
-		u.AddIf(timed, effect.HiddenClock)
+		u.noteTimedDefaults(stmt.GetRelation(), used)
+	}
+}
+
+// noteTimedDefaults is for defaults that no router can write out.
+func (u *drawUses) noteTimedDefaults(name *pg.RangeVar, used func(table *catalog.Relation, column string) bool) {
+	for _, d := range u.Names.TimedDefaults(name, used) {
+		u.Add(terse.Choose(u.Names.WrapsClock && readsOnlyWrappedClock(d.SQL), effect.WrappedClock, effect.HiddenClock))
 	}
 }
 
@@ -98,7 +104,7 @@ func (u *drawUses) noteAssignedDefaults(table *pg.RangeVar, assignments []*pg.No
 	}
 	if len(assignments) > 0 {
 		u.noteNumbered(table, assigned)
-		u.AddIf(u.Names.HasTimedDefault(table, assigned), effect.HiddenClock)
+		u.noteTimedDefaults(table, assigned)
 	}
 }
 

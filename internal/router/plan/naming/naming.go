@@ -254,11 +254,16 @@ func (n Names) NamesSharded(from []*pg.Node, name string) bool {
 	})
 }
 
-// HasTimedDefault reports whether a used default of a table reads the time.
-func (n Names) HasTimedDefault(name *pg.RangeVar, used func(table *catalog.Relation, column string) bool) bool {
-	return slices.ContainsFunc(n.Meanings(name), func(table *catalog.Relation) bool {
-		return slices.ContainsFunc(table.Defaults, func(d catalog.Default) bool { return d.Clock && used(table, d.Column) })
-	})
+// TimedDefaults lists the used defaults that read the time, in any table that a name may mean.
+func (n Names) TimedDefaults(name *pg.RangeVar, used func(table *catalog.Relation, column string) bool) (timed []catalog.Default) {
+	for _, table := range n.Meanings(name) {
+		for _, d := range table.Defaults {
+			if d.Clock && used(table, d.Column) {
+				timed = append(timed, d)
+			}
+		}
+	}
+	return timed
 }
 
 // SerialColumns lists some of the columns that draw from a sequence, in any table that a name may mean.
