@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
 )
@@ -134,7 +132,7 @@ func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map
 		for i, row := range shards {
 			shard := shardIn(row)
 			if parts[shard] == nil {
-				parts[shard] = &part{takeClock: fmt.Sprintf("SELECT pg_catalog.now() FROM %s WHERE %s = %s LIMIT 0", table, pgx.Identifier{key[0][0]}.Sanitize(), keys[first+i])}
+				parts[shard] = &part{takeClock: fmt.Sprintf("SELECT pg_catalog.now() FROM %s WHERE %s = %s LIMIT 0", table, pgsql.Identifier(key[0][0]), keys[first+i])}
 			}
 			parts[shard].places = append(parts[shard].places, first+i)
 		}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -143,7 +142,7 @@ func (s *steps) depute(ctx context.Context, st *statement, owners []string) erro
 }
 
 func (s *steps) deputyOf(ctx context.Context, owners []string) (*deputy, error) {
-	roles := listed(owners, quote)
+	roles := listed(owners, pgsql.Identifier)
 	if d := s.deputies[roles]; d != nil {
 		return d, nil
 	}
@@ -155,7 +154,7 @@ func (s *steps) deputyOf(ctx context.Context, owners []string) (*deputy, error) 
 	config.User, config.Password = passingRole(), rand.Text()
 	sql := fmt.Sprintf(`CREATE ROLE %[1]s LOGIN PASSWORD '%[2]s'; GRANT CONNECT ON DATABASE %[3]s TO %[1]s; GRANT USAGE ON SCHEMA zoneproof_load TO %[1]s;
 		GRANT SELECT, INSERT, UPDATE (checksum) ON zoneproof_load.steps TO %[1]s; GRANT %[1]s TO CURRENT_USER WITH INHERIT true, SET true;`,
-		config.User, config.Password, quote(database))
+		config.User, config.Password, pgsql.Identifier(database))
 	if roles != "" {
 		sql += "GRANT " + roles + " TO " + config.User
 	}
@@ -192,7 +191,7 @@ func (s *steps) lendTables(ctx context.Context, st *statement, tables []relation
 		err = s.depute(ctx, st, nil)
 	}
 	if err == nil {
-		err = s.lendSchemas(ctx, passingRole(), listed(slices.DeleteFunc(s.owners.ownersOf(st.referred()), func(owner string) bool { return owner == "" }), quote))
+		err = s.lendSchemas(ctx, passingRole(), listed(slices.DeleteFunc(s.owners.ownersOf(st.referred()), func(owner string) bool { return owner == "" }), pgsql.Identifier))
 	}
 	if err != nil {
 		return err
@@ -248,7 +247,7 @@ func (st *statement) forSession() string {
 	var edits []edit
 	for _, role := range st.tree.GetCreatePolicyStmt().GetRoles() {
 		if spec := role.GetRoleSpec(); spec.GetRolename() == "" && spec.GetRoletype() != pg.RoleSpecType_ROLESPEC_PUBLIC {
-			edits = append(edits, st.tokens.at(spec.GetLocation())[:1].replace(quote(st.loader)))
+			edits = append(edits, st.tokens.at(spec.GetLocation())[:1].replace(pgsql.Identifier(st.loader)))
 		}
 	}
 	sql := st.path.Pin(splice(st.sql, edits...))
@@ -257,8 +256,6 @@ func (st *statement) forSession() string {
 	}
 	return sql
 }
-
-func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 func listed[T any](items []T, word func(T) string) string {
 	words := make([]string, len(items))

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
 )
 
 // For a cluster alone, a dump also hands each object over as soon as it is made, so that a load can leave it to a deputy.
@@ -76,9 +78,9 @@ func (w *dumper) listOwners(ctx context.Context) error {
 	e := &w.early
 	for _, row := range owners {
 		e.owners, w.handover.others[row[0]] = append(e.owners, row[0]), true // so handOver takes these rights back
-		e.opening = append(e.opening, forClusters("GRANT CREATE ON SCHEMA "+row[1]+" TO "+quote(row[0])+";"))
+		e.opening = append(e.opening, forClusters("GRANT CREATE ON SCHEMA "+row[1]+" TO "+pgsql.Identifier(row[0])+";"))
 	}
-	e.opening = append(e.opening, forClusters("GRANT USAGE ON SCHEMA "+schemas[0][0]+" TO "+listed(e.owners, quote)+";"), forClusters(borrow(e.owners)))
+	e.opening = append(e.opening, forClusters("GRANT USAGE ON SCHEMA "+schemas[0][0]+" TO "+listed(e.owners, pgsql.Identifier)+";"), forClusters(borrow(e.owners)))
 	kept, err := w.rows(ctx, keepersSQL)
 	if err != nil {
 		return err
@@ -105,7 +107,7 @@ func (w *dumper) handOverEarly(st *statement) {
 		return
 	}
 	named := st.tokens.at(nodesOf[*pg.RoleSpec](st.tree)[0].GetLocation())[:1]
-	w.write(forClusters(splice(st.sql, named.replace(quote(keeper)))))
+	w.write(forClusters(splice(st.sql, named.replace(pgsql.Identifier(keeper)))))
 	if owner == w.handover.owner {
 		w.handover.objects = append(w.handover.objects, forClusters(splice(st.sql, named.replace("CURRENT_USER"))))
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"zoneproof/internal/pgsql"
 )
 
@@ -29,7 +27,7 @@ func (h *handover) inGrantorsName(st *statement, sql string) string {
 		return sql
 	}
 	h.others[grantor] = true
-	return asRole(pgx.Identifier{grantor}.Sanitize(), sql)
+	return asRole(pgsql.Identifier(grantor), sql)
 }
 
 // ownerIn returns the role that ends a heading, unless that is the database's owner.
@@ -102,7 +100,7 @@ func (w *dumper) rights(ctx context.Context) (others, owners []string, _ error) 
 		sql, grantor := row[0], row[1]
 		if grantor != "" {
 			w.handover.others[grantor] = true
-			sql = asRole(pgx.Identifier{grantor}.Sanitize(), sql)
+			sql = asRole(pgsql.Identifier(grantor), sql)
 		}
 		others = append(others, forClusters(sql))
 	}

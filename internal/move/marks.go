@@ -87,7 +87,7 @@ func (s *steps) fillingOf(ctx context.Context, st *statement) (*filling, error) 
 		if err != nil {
 			return nil, err
 		} else if schema != "" {
-			name = quote(schema) + "." + written
+			name = pgsql.Identifier(schema) + "." + written
 		}
 	}
 	if s.filled[name] == nil {

@@ -3,8 +3,9 @@ package move
 import (
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
 )
 
 // A dump names an object's owner just after it has made the object. A load must know that first: see deputies.
@@ -42,7 +43,7 @@ func (o *ownersFirst) flush() bool {
 	return !slices.ContainsFunc(held, func(st *statement) bool { return !o.yield(st) })
 }
 
-func (r relation) quoted() string { return pgx.Identifier{r.schema, r.name}.Sanitize() }
+func (r relation) quoted() string { return pgsql.Qualified(r.schema, r.name) }
 
 func relationNamed(parts []*pg.Node) relation {
 	if len(parts) != 2 {

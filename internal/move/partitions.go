@@ -19,7 +19,7 @@ const entranceSQL = `(
 func (st *statement) copiedTable() string {
 	table := relationOf(st.tree.GetCopyStmt().GetRelation())
 	if table.schema == "" {
-		return "pg_catalog.to_regclass(" + pgsql.Literal(quote(table.name)) + ")"
+		return "pg_catalog.to_regclass(" + pgsql.Literal(pgsql.Identifier(table.name)) + ")"
 	}
 	return fmt.Sprintf(`(SELECT c.oid::pg_catalog.regclass FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 		WHERE n.nspname = %s AND c.relname = %s)`, pgsql.Literal(table.schema), pgsql.Literal(table.name))

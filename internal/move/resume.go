@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
@@ -145,9 +144,9 @@ func quotedName(table *pg.RangeVar) string {
 	case table == nil:
 		return ""
 	case table.GetSchemaname() == "":
-		return pgx.Identifier{table.GetRelname()}.Sanitize()
+		return pgsql.Identifier(table.GetRelname())
 	}
-	return pgx.Identifier{table.GetSchemaname(), table.GetRelname()}.Sanitize()
+	return pgsql.Qualified(table.GetSchemaname(), table.GetRelname())
 }
 
 // mayRemoveRows is false of all that pg_dump writes after its first rows.

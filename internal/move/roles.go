@@ -142,7 +142,7 @@ func nodesOf[T any](tree *pg.Node) (all []T) {
 }
 
 func borrow(roles []string) string {
-	return "GRANT " + listed(roles, quote) + " TO CURRENT_USER WITH INHERIT true, SET true;"
+	return "GRANT " + listed(roles, pgsql.Identifier) + " TO CURRENT_USER WITH INHERIT true, SET true;"
 }
 
 // handOver needs the loader to be a member of each new owner and each grantor, and those
@@ -158,7 +158,7 @@ func (w *dumper) handOver(ctx context.Context) error {
 	rights, ownersRights, err := w.rights(ctx)
 	h := w.handover
 	roles := slices.DeleteFunc(slices.Sorted(maps.Keys(h.others)), func(role string) bool { return role == ownersRole })
-	others := listed(roles, quote)
+	others := listed(roles, pgsql.Identifier)
 	forOthers := func(sql string) {
 		if others != "" {
 			w.write(sql)

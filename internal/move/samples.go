@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
@@ -51,7 +50,7 @@ func (s *steps) listedRows(ctx context.Context, t *filling, st *statement) (stri
 		conditions[i] = "true"
 		for place, value := range row[:min(len(row), len(names))] {
 			if column := names[place]; types[column] != "" && isPlain(value) {
-				conditions[i] += fmt.Sprintf(" AND %s = %s::%s", pgx.Identifier{column}.Sanitize(), pgsql.Literal(value), types[column])
+				conditions[i] += fmt.Sprintf(" AND %s = %s::%s", pgsql.Identifier(column), pgsql.Literal(value), types[column])
 			}
 		}
 	}

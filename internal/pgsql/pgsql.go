@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
@@ -19,6 +20,12 @@ func State(err error) string {
 
 // Literal quotes text for a session that has standard_conforming_strings on.
 func Literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+// Identifier quotes a name.
+func Identifier(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+// Qualified quotes a name with its schema.
+func Qualified(schema, name string) string { return Identifier(schema) + "." + Identifier(name) }
 
 // WithHint adds the hint of a router's error to its text.
 func WithHint(err error) error {

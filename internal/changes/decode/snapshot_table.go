@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/pgsql"
 )
 
 // ErrOutdated says that a table no longer holds what the snapshot saw of it. A new snapshot can succeed.
@@ -127,7 +127,7 @@ func (s *Snapshot) watchShapes(ctx context.Context, relid uint32, d *definition)
 func (s *Snapshot) copyCommand(ctx context.Context, d *definition, leaf uint32, table string) (string, error) {
 	names := make([]string, len(d.Columns))
 	for i, c := range d.Columns {
-		names[i] = pgx.Identifier{c.Name}.Sanitize()
+		names[i] = pgsql.Identifier(c.Name)
 	}
 	list := strings.Join(names, ", ")
 	switch {

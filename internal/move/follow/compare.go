@@ -49,7 +49,7 @@ func (s source) alteredColumn(ctx context.Context, t *table) (string, error) {
 	var queries strings.Builder
 	for _, c := range t.Columns {
 		if c.altered != "false" {
-			fmt.Fprintf(&queries, "SELECT %s FROM %s WHERE %s LIMIT 1;", pgsql.Literal(quote(c.Name)), t.only(), c.altered)
+			fmt.Fprintf(&queries, "SELECT %s FROM %s WHERE %s LIMIT 1;", pgsql.Literal(pgsql.Identifier(c.Name)), t.only(), c.altered)
 		}
 	}
 	return s.text(ctx, queries.String())
@@ -64,7 +64,7 @@ func (t *table) changedValues(altered string, recomputed bool) (err error) {
 	if recomputed {
 		err = errors.Join(err, fmt.Errorf("%s: the cluster has computed other values for %s than the source once did. Update the columns that it uses %s. "+
 			"To keep the source's, run ALTER TABLE ... DROP EXPRESSION there, and then %s",
-			t.Name, listed(t.Generated, " or ", func(c column) string { return quote(c.Name) }), advice, startOver))
+			t.Name, listed(t.Generated, " or ", func(c column) string { return pgsql.Identifier(c.Name) }), advice, startOver))
 	}
 	return err
 }

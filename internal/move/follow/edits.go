@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/terse"
 )
 
@@ -102,7 +103,7 @@ func (e *edits) current(ctx context.Context, c *cluster, key row) (row, error) {
 	}
 	// A router gives no row past 64 MiB, and one may be stored that has twice that. So the columns share the first piece, and get their own after it.
 	piece := func(c column, from, letters int) string {
-		return fmt.Sprintf("CASE WHEN num_nulls(%[1]s) = 0 THEN substr(concat(%[1]s), %d, %d) END", quote(c.Name), from+1, letters)
+		return fmt.Sprintf("CASE WHEN num_nulls(%[1]s) = 0 THEN substr(concat(%[1]s), %d, %d) END", pgsql.Identifier(c.Name), from+1, letters)
 	}
 	first := pieceLetters / len(e.Columns)
 	whole, err := read(listed(e.Columns, ", ", func(c column) string { return piece(c, 0, first) }))
@@ -177,8 +178,8 @@ func (e *edits) byKey(rows map[string]alike) (keys, condition string, arrays []a
 	for i, values := range e.byColumn(rows) {
 		if column := e.Columns[i]; e.identifies(column) {
 			arrays = append(arrays, values)
-			parameters, names = append(parameters, fmt.Sprintf("$%d::text[]", len(arrays))), append(names, quote(column.Name))
-			conditions = append(conditions, e.equals(column, "keys."+quote(column.Name)))
+			parameters, names = append(parameters, fmt.Sprintf("$%d::text[]", len(arrays))), append(names, pgsql.Identifier(column.Name))
+			conditions = append(conditions, e.equals(column, "keys."+pgsql.Identifier(column.Name)))
 		}
 	}
 	return fmt.Sprintf("unnest(%s) AS keys (%s)", strings.Join(parameters, ", "), strings.Join(names, ", ")), strings.Join(conditions, " AND "), arrays
@@ -186,7 +187,7 @@ func (e *edits) byKey(rows map[string]alike) (keys, condition string, arrays []a
 
 // equals compares a column of the key of t with a text. An enum's operator takes no domain.
 func (e *edits) equals(c column, text string) string {
-	return fmt.Sprintf("t.%s%s %s %s::%s", quote(c.Name), terse.Choose(c.Domain, "::"+c.Type, ""), e.Key[c.Name], text, c.Type)
+	return fmt.Sprintf("t.%s%s %s %s::%s", pgsql.Identifier(c.Name), terse.Choose(c.Domain, "::"+c.Type, ""), e.Key[c.Name], text, c.Type)
 }
 
 func (e *edits) deleteByKey(ctx context.Context, c *cluster) error {
@@ -211,7 +212,7 @@ func (e *edits) byDigest(rows map[string]alike) (condition string, arrays []any)
 	unfit := func(value *string) bool { return value == nil || len(*value) > mostNarrowingBytes }
 	for i, values := range e.byColumn(rows) {
 		if column := e.Columns[i]; slices.Contains(narrowingTypes, column.Type) && !slices.ContainsFunc(values, unfit) {
-			among(quote(column.Name), column.Type, values)
+			among(pgsql.Identifier(column.Name), column.Type, values)
 		}
 	}
 	among(e.digest(), "text", slices.Collect(maps.Keys(rows)))

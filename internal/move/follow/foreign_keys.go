@@ -16,7 +16,7 @@ const forcedSQL = `SELECT DISTINCT t.oid::regclass::text FROM pg_constraint, unn
 		AND (t.oid = id OR t.oid IN (SELECT relid FROM pg_partition_tree(id))) ORDER BY 1`
 
 func (k foreignKey) validation() string {
-	return fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %s;", k.Table, quote(k.Name))
+	return fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %s;", k.Table, pgsql.Identifier(k.Name))
 }
 
 // validate lifts forced row security for each key's transaction, since policies would hide rows from it. No other session sees that.

@@ -57,7 +57,7 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	case err == nil:
 		walsender.close()
 	case pgsql.State(err) == noPrivilege:
-		lacks = append(lacks, fmt.Sprintf("The role can't replicate. Run ALTER ROLE %s REPLICATION.", quote(s.Config().User)))
+		lacks = append(lacks, fmt.Sprintf("The role can't replicate. Run ALTER ROLE %s REPLICATION.", pgsql.Identifier(s.Config().User)))
 	case len(lacks) == 0:
 		return plan{}, err
 	}

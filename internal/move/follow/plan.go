@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/collation"
 	"zoneproof/internal/move"
+	"zoneproof/internal/pgsql"
 )
 
 // statementsInBlock keeps a DO block far below a router's limits on a text.
@@ -54,8 +54,8 @@ func (p *plan) add(d move.Definition) {
 		change = changes[0].GetAlterTableCmd()
 	}
 	for _, role := range d.Tree.GetCreatePolicyStmt().GetRoles() {
-		if name := role.GetRoleSpec().GetRolename(); name != "" && !strings.HasPrefix(name, "pg_") && !slices.Contains(p.Roles, quote(name)) {
-			p.Roles = append(p.Roles, quote(name))
+		if name := role.GetRoleSpec().GetRolename(); name != "" && !strings.HasPrefix(name, "pg_") && !slices.Contains(p.Roles, pgsql.Identifier(name)) {
+			p.Roles = append(p.Roles, pgsql.Identifier(name))
 		}
 	}
 	constraint, trigger := change.GetDef().GetConstraint(), d.Tree.GetCreateTrigStmt()
@@ -73,7 +73,7 @@ func (p *plan) add(d move.Definition) {
 	case constraint.GetContype() == pg.ConstrType_CONSTR_FOREIGN:
 		on := d.Tree.GetAlterTableStmt().GetRelation()
 		p.Opening = append(p.Opening, strings.TrimSuffix(d.SQL, ";")+" NOT VALID;")
-		p.ForeignKeys = append(p.ForeignKeys, foreignKey{pgx.Identifier{on.GetSchemaname(), on.GetRelname()}.Sanitize(), constraint.GetConname()})
+		p.ForeignKeys = append(p.ForeignKeys, foreignKey{pgsql.Qualified(on.GetSchemaname(), on.GetRelname()), constraint.GetConname()})
 	case about == pg.ObjectType_OBJECT_TRIGGER || about == pg.ObjectType_OBJECT_TABCONSTRAINT || about == pg.ObjectType_OBJECT_DOMCONSTRAINT:
 		p.Afterwards = append(p.Afterwards, d.SQL)
 	case len(p.Indexes) > 0 || d.FollowsTables || d.Tree.GetCreatePolicyStmt() != nil:

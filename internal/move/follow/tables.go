@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pglogrepl"
-	"github.com/jackc/pgx/v5"
 
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
@@ -89,7 +88,7 @@ type column struct {
 	isXML          bool
 }
 
-func (c column) holdsXML() bool { return c.whole != quote(c.Name) }
+func (c column) holdsXML() bool { return c.whole != pgsql.Identifier(c.Name) }
 
 func (s source) tables(ctx context.Context) (tables []*table, _ error) {
 	texts, err := s.texts(ctx, tablesSQL)
@@ -107,15 +106,13 @@ func (s source) tables(ctx context.Context) (tables []*table, _ error) {
 	for _, t := range tables {
 		for _, columns := range [][]column{t.Columns, t.Generated} {
 			for i, c := range columns {
-				c.whole, c.altered, c.isXML = types.Whole(quote(c.Name), c.TypeID), types.Altered(quote(c.Name), c.TypeID), types.IsXML(c.TypeID)
+				c.whole, c.altered, c.isXML = types.Whole(pgsql.Identifier(c.Name), c.TypeID), types.Altered(pgsql.Identifier(c.Name), c.TypeID), types.IsXML(c.TypeID)
 				columns[i] = c
 			}
 		}
 	}
 	return tables, err
 }
-
-func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 // identifies reports whether a column is among those by which a row is found.
 func (t *table) identifies(c column) bool { return len(t.Key) == 0 || t.Key[c.Name] != "" }
@@ -141,7 +138,7 @@ func listed(columns []column, between string, word func(column) string) string {
 }
 
 func (t *table) columnList() string {
-	return listed(t.Columns, ", ", func(c column) string { return quote(c.Name) })
+	return listed(t.Columns, ", ", func(c column) string { return pgsql.Identifier(c.Name) })
 }
 
 func wholeList(columns []column) string {

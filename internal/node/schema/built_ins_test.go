@@ -47,6 +47,13 @@ func TestEveryBuiltInHasAClass(t *testing.T) {
 	}
 }
 
+func TestTheCatalogKnowsTheRunningClocks(t *testing.T) {
+	t.Parallel()
+	sql, err := os.ReadFile("sql/05_catalog.sql")
+	require.NoError(t, err)
+	assert.Contains(t, string(sql), "'{"+strings.Join(builtin.RunningClocks, ",")+"}'")
+}
+
 func TestWrappersHoldWhereverABuiltInIsCalled(t *testing.T) {
 	t.Parallel()
 	b := withTables(t, 1)

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
@@ -53,7 +53,7 @@ func Fill(x *Execution, schemaOf func(name string) (string, error), ask Ask) (*F
 	target := f.stmt.GetRelation()
 	ambiguous := len(x.Planner.Meanings(x.Scope, target)) > 1
 	if ambiguous {
-		if target.Schemaname, err = schemaOf(quoted(target.GetRelname())); err != nil {
+		if target.Schemaname, err = schemaOf(pgsql.Identifier(target.GetRelname())); err != nil {
 			return nil, err
 		}
 	}
@@ -63,7 +63,7 @@ func Fill(x *Execution, schemaOf func(name string) (string, error), ask Ask) (*F
 	if err := cmp.Or(f.fill(), f.refusal); err != nil || !f.changed && !ambiguous {
 		return nil, ownError(err)
 	}
-	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()}
+	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgsql.Qualified(f.table.Schema, f.table.Name)}
 	if f.drawsKeys {
 		filled.Defaulted, filled.Keys, filled.KeyDefault = f.defaulted(), f.onlyKeys, f.keyDefault
 	}
@@ -108,7 +108,7 @@ func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall) (*Filled, error)
 		Ask: "SELECT pg_catalog.array_agg(s), pg_catalog.array_agg(v), pg_catalog.array_agg(c), EXTRACT(epoch FROM pg_catalog.clock_timestamp()) FROM (" + query + ") AS q (s, v, c)",
 		SQL: fmt.Sprintf(`SELECT v AS %s FROM zoneproof.shards() AS shard, LATERAL (
 			SELECT zoneproof.setval(pg_catalog.unnest($%d::pg_catalog.text[]), pg_catalog.unnest($%d::pg_catalog.int8[]), pg_catalog.unnest($%d::pg_catalog.bool[]), at)
-			FROM pg_catalog.to_timestamp($%d::pg_catalog.float8) AS at) AS q (v) WHERE shard OPERATOR(pg_catalog.=) 0 OR v OPERATOR(pg_catalog.<>) v`, quoted(name), first, first+1, first+2, first+3),
+			FROM pg_catalog.to_timestamp($%d::pg_catalog.float8) AS at) AS q (v) WHERE shard OPERATOR(pg_catalog.=) 0 OR v OPERATOR(pg_catalog.<>) v`, pgsql.Identifier(name), first, first+1, first+2, first+3),
 	}, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
@@ -48,7 +47,7 @@ func (f *filler) mayWriteDefaults() bool {
 }
 
 func (f *filler) about(query, column string, more ...any) string {
-	table := pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()
+	table := pgsql.Qualified(f.table.Schema, f.table.Name)
 	return fmt.Sprintf(query, append([]any{pgsql.Literal(table), pgsql.Literal(column)}, more...)...)
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
@@ -34,7 +33,7 @@ func (f *filler) writeDraws() error {
 		if !slices.ContainsFunc(cells, onlyDraws) || !slices.ContainsFunc(cells, isDefault) {
 			continue
 		}
-		sql := fmt.Sprintf(drawingDefaultSQL, pgsql.Literal(pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()), pgsql.Literal(name))
+		sql := fmt.Sprintf(drawingDefaultSQL, pgsql.Literal(pgsql.Qualified(f.table.Schema, f.table.Name)), pgsql.Literal(name))
 		pages, err := f.Shards.Run(nil, Statement{SQL: sql}, 0)
 		if err != nil || len(pages[0].Rows) == 0 {
 			return err

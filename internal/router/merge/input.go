@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
 )
 
 const maxParams = 1<<16 - 1
@@ -94,7 +96,7 @@ func (c *compiler) render(stmt *pg.SelectStmt) (t text, err error) {
 		}
 		names := make([]string, len(in.columns))
 		for i, col := range in.columns {
-			names[i] = col.typed(columnName(i)) + " AS " + quoted(col.name)
+			names[i] = col.typed(columnName(i)) + " AS " + pgsql.Identifier(col.name)
 		}
 		rows := rowsOf(in.columns, len(c.Params.Values)+t.paramCount())
 		if narrowed != nil && err == nil && !c.LossyText {

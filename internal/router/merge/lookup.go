@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
 )
 
 // A correlated subquery runs once for each outer row, and an input has no index. So where the subquery equates some of
@@ -63,7 +65,7 @@ func (c *compiler) hashes(l *lookup) (own, outer string, err error) {
 		at := slices.IndexFunc(columns, func(col column) bool { return col.name == name })
 		other := source.fields[slices.IndexFunc(source.fields, func(f Field) bool { return f.Name == l.join.theirs[i] })]
 		ownSQL, family := spelling(columns[at].oid, columnName(at))
-		outerSQL, outerFamily := spelling(other.Type, quoted(source.alias)+"."+quoted(other.Name))
+		outerSQL, outerFamily := spelling(other.Type, pgsql.Identifier(source.alias)+"."+pgsql.Identifier(other.Name))
 		fit := family == outerFamily
 		if fit && family == pgtype.TextOID { // under another collation, other bytes may be equal
 			if fit, err = c.equalsByBytes(source, other.Name); err != nil {

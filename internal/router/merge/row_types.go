@@ -44,7 +44,7 @@ func (g *gatherer) typeRows(m *member, level *pg.SelectStmt) error {
 			"Give the table an alias that no other table or column has, and don't group by its row. Or name its columns one by one.")
 	}
 	// The cast would make a row of nulls of an outer join's null. The ELSE gives the output its name.
-	typed, err := g.Planner.Parse(fmt.Sprintf("SELECT CASE WHEN pg_catalog.num_nulls(%[1]s.*) OPERATOR(pg_catalog.=) 1 THEN NULL ELSE (%[1]s.*)::%[2]s END", quoted(m.alias), valuesIn(pages[0].Rows[0])[0]))
+	typed, err := g.Planner.Parse(fmt.Sprintf("SELECT CASE WHEN pg_catalog.num_nulls(%[1]s.*) OPERATOR(pg_catalog.=) 1 THEN NULL ELSE (%[1]s.*)::%[2]s END", pgsql.Identifier(m.alias), valuesIn(pages[0].Rows[0])[0]))
 	if err != nil {
 		return err
 	}

@@ -3,9 +3,10 @@ package merge
 import (
 	"fmt"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/pgsql"
 )
 
 // furthestSQL picks the shard's part of a sequence that has got furthest, or else the one that starts first.
@@ -30,7 +31,7 @@ func (c *compiler) joinSequences(query *pg.Node) (err error) {
 			forward, backward = backward, forward
 		}
 		var furthest *pg.Node
-		furthest, err = c.Planner.Parse(fmt.Sprintf(furthestSQL, pgx.Identifier{sequence.Schema, sequence.Name}.Sanitize(), backward, forward))
+		furthest, err = c.Planner.Parse(fmt.Sprintf(furthestSQL, pgsql.Qualified(sequence.Schema, sequence.Name), backward, forward))
 		item.Node = subquery(furthest.GetSelectStmt(), aliasOf(name), name.GetAlias().GetColnames()...).GetNode()
 		return false
 	})

@@ -3,7 +3,6 @@ package merge
 import (
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -99,8 +98,6 @@ func subquery(stmt *pg.SelectStmt, alias string, columns ...*pg.Node) *pg.Node {
 		Subquery: selectNode(stmt), Alias: &pg.Alias{Aliasname: alias, Colnames: columns},
 	}}}
 }
-
-func quoted(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 func coalesce(args ...*pg.Node) *pg.Node {
 	return &pg.Node{Node: &pg.Node_CoalesceExpr{CoalesceExpr: &pg.CoalesceExpr{Args: args}}}

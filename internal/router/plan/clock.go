@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/builtin"
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/naming"
@@ -25,8 +26,6 @@ var clockTypes = map[string]string{
 	"current_timestamp": "timestamptz", "current_date": "date", "current_time": "timetz",
 	"localtimestamp": "timestamp", "localtime": "time",
 }
-
-var wallClocks = terse.SetOf(`clock_timestamp timeofday uuidv7`)
 
 func isClockCall(name string) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "statement_timestamp"
@@ -48,7 +47,7 @@ func runsCode(hook catalog.Hook) bool {
 // noteTimeCall finds what [PinClock] would take for the clock, though it may be a user's function, and casts in the form of a call.
 func (a *analysis) noteTimeCall(name ast.Name, call *pg.FuncCall) {
 	a.AddIf(isClockCall(name.Builtin()) && len(call.GetArgs()) == 0 && a.Names.Candidates(name) != nil, effect.HiddenClock)
-	a.AddIf(wallClocks[name.Builtin()], effect.WallClock)
+	a.AddIf(slices.Contains(builtin.RunningClocks, name.Builtin()), effect.WallClock)
 	a.AddIf(a.Names.TimeTypes.CastsTo(name.Name) && (call == nil || len(call.GetArgs()) == 1), effect.CastsToTime)
 }
 

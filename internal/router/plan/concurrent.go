@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/lexer"
@@ -115,7 +115,7 @@ func (c *Concurrent) Named(sql string, taken int) (name, named string) {
 	name = strings.ToValidUTF8(table+"_"+columns+label, "")
 	p := lexer.Tokenize(sql)
 	end := p.Tokens[slices.IndexFunc(p.Tokens, func(t lexer.Token) bool { return strings.EqualFold(sql[t.Start:t.End], "concurrently") })].End
-	return name, sql[:end] + " " + pgx.Identifier{name}.Sanitize() + sql[end:]
+	return name, sql[:end] + " " + pgsql.Identifier(name) + sql[end:]
 }
 
 // NoDDL is a statement that changes nothing, but has every shard go over its schema anew.

@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/router/plan/naming"
@@ -205,7 +205,7 @@ func withColumns(sql string, columns ...string) string {
 	_, list := lexer.Tokenize(sql).Cut("(")
 	var names strings.Builder
 	for _, name := range columns {
-		names.WriteString(pgx.Identifier{name}.Sanitize() + ", ")
+		names.WriteString(pgsql.Identifier(name) + ", ")
 	}
 	return sql[:list.Tokens[0].Start] + names.String() + sql[list.Tokens[0].Start:]
 }

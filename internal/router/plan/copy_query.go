@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/lexer"
 )
 
@@ -46,7 +47,7 @@ func newCopyQuery(sql string, options []*pg.Node) *CopyQuery {
 func (q *CopyQuery) Empty(columns []string) string {
 	outputs := make([]string, len(columns))
 	for i, name := range columns {
-		outputs[i] = "NULL AS " + pgx.Identifier{name}.Sanitize()
+		outputs[i] = "NULL AS " + pgsql.Identifier(name)
 	}
 	return "COPY (SELECT " + strings.Join(outputs, ", ") + " WHERE false" + q.options
 }
@@ -85,7 +86,7 @@ func newCopyRows(sql string, stmt *pg.CopyStmt) *CopyRows {
 func (r *CopyRows) Select(columns []string) string {
 	outputs := make([]string, len(columns))
 	for i, name := range columns {
-		outputs[i] = pgx.Identifier{name}.Sanitize()
+		outputs[i] = pgsql.Identifier(name)
 	}
 	return "SELECT " + strings.Join(outputs, ", ") + " FROM " + r.Table.Sanitize()
 }

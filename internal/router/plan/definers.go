@@ -4,9 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/finding"
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/effect"
@@ -23,7 +22,7 @@ func (p *Planner) DefinerMayLockCopies(under *catalog.Catalog, role string) bool
 	if known == nil {
 		schemas := make([]string, len(under.Schemas))
 		for i, schema := range under.Schemas {
-			schemas[i] = pgx.Identifier{schema}.Sanitize()
+			schemas[i] = pgsql.Identifier(schema)
 		}
 		names := naming.New(p.cache.indexOf(under), Scope{SearchPath: strings.Join(schemas, ", "), Role: role})
 		known = new(Plan)

@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/builtin"
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/confine"
@@ -27,7 +28,7 @@ var orderless = terse.SetOf(`
 
 // noteOrder follows a call that may be of a built-in function.
 func (u *drawUses) noteOrder(name string, args []*pg.Node) {
-	u.AddIf(name == "clock_timestamp" || name == "timeofday" || name == "uuidv7", effect.Ticks)
+	u.AddIf(slices.Contains(builtin.RunningClocks, name), effect.Ticks)
 	u.AddIf(name == "nextval" || name == "uuidv7", effect.MakesIDs)
 	if (name == "nextval" || name == "setval") && u.Names.NumbersKeys && !u.Names.IsInterleaved(args) {
 		u.Add(effect.UsesHomeSequence)

@@ -4,9 +4,8 @@ import (
 	"regexp"
 	"strings"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/effect"
-
-	"github.com/jackc/pgx/v5"
 
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
@@ -330,7 +329,7 @@ func (f *frame) runTypeCode(p lexer.Phrase) {
 	for _, name := range parts {
 		for _, code := range f.names.Functions[name] {
 			if len(code.Params) == 0 && !code.Opaque {
-				f.statement("SELECT NULL::" + pgx.Identifier{code.Schema, code.Name}.Sanitize())
+				f.statement("SELECT NULL::" + pgsql.Qualified(code.Schema, code.Name))
 			}
 		}
 	}

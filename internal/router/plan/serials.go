@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
@@ -116,7 +115,7 @@ func (p *Plan) Serials() *Serials { return p.placement.division.serials }
 
 func (u *drawUses) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Serials {
 	source, name := stmt.GetSelectStmt().GetSelectStmt(), stmt.GetRelation()
-	s := &Serials{Table: ast.Spelled(name), Qualified: pgx.Identifier{table.Schema, table.Name}.Sanitize(), given: table.Columns, positional: len(stmt.GetCols()) == 0}
+	s := &Serials{Table: ast.Spelled(name), Qualified: pgsql.Qualified(table.Schema, table.Name), given: table.Columns, positional: len(stmt.GetCols()) == 0}
 	s.overridden = stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE
 	width, _ := ast.WidthOf(source)
 	defaulted := func(meaning *catalog.Relation, name string) bool {
@@ -230,7 +229,7 @@ func (w *shareWriter) addHead(d *division) {
 	}
 	var names []string
 	for _, name := range slices.Concat(terse.Choose(d.serials.positional, sw.given, nil), sw.added) {
-		names = append(names, pgx.Identifier{name}.Sanitize())
+		names = append(names, pgsql.Identifier(name))
 	}
 	if d.serials.positional {
 		w.copy(0, end)

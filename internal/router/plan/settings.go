@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/finding"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/sql/ast"
@@ -198,7 +199,7 @@ func quoteName(name string) string {
 			return name
 		}
 	}
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+	return pgsql.Identifier(name)
 }
 
 // setConfig analyzes a call of set_config that is not a statement of its own.

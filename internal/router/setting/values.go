@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wire"
 )
 
@@ -117,7 +118,7 @@ func (v *Values) without(name string) []wire.Setting {
 func (v *Values) LocalSQL(name string) string {
 	i := v.index(name)
 	if i < 0 {
-		return "SET LOCAL " + Identifier(name) + " TO DEFAULT"
+		return "SET LOCAL " + pgsql.Identifier(name) + " TO DEFAULT"
 	}
 	value := v.List[i].Value
 	if name == SearchPath || name == "temp_tablespaces" {
@@ -134,7 +135,7 @@ func SetSQL(name string, items ...string) string {
 	for i, item := range items {
 		literals[i] = literal(item)
 	}
-	return "SET LOCAL " + Identifier(name) + " TO " + strings.Join(literals, ", ")
+	return "SET LOCAL " + pgsql.Identifier(name) + " TO " + strings.Join(literals, ", ")
 }
 
 // ConfigSQL returns a query that sets a setting until the end of the
@@ -147,9 +148,6 @@ func ConfigSQL(name, value string) string {
 func CurrentSQL(name string) string {
 	return "SELECT pg_catalog.current_setting(" + literal(name) + ", true)"
 }
-
-// Identifier quotes a name for SQL.
-func Identifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
 var escaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
 

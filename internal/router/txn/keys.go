@@ -4,9 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -68,7 +67,7 @@ func (co *Coordinator) AnnounceResets(p *plan.Plan) error {
 	}
 	var tables []string
 	for _, row := range answers.Rows() {
-		tables = append(tables, pgx.Identifier{string(row[0]), string(row[1])}.Sanitize())
+		tables = append(tables, pgsql.Qualified(string(row[0]), string(row[1])))
 	}
 	var err error
 	if tables != nil {

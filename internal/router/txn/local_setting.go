@@ -2,7 +2,6 @@ package txn
 
 import (
 	"zoneproof/internal/pgsql"
-	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -16,5 +15,5 @@ func (co *Coordinator) SetLocal(name, value string) error {
 }
 
 func localSQL(name, value string) string {
-	return "SET LOCAL " + setting.Identifier(name) + " TO " + pgsql.Literal(value)
+	return "SET LOCAL " + pgsql.Identifier(name) + " TO " + pgsql.Literal(value)
 }

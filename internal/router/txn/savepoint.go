@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/emulate/guc"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -68,7 +68,7 @@ func (co *Coordinator) pushSavepoint(name string) error {
 	if point.settings > maxSavedSettings {
 		return pgmsg.PastLimit("settings that a transaction's savepoints remember", maxSavedSettings, "Release savepoints, or change no setting between them.")
 	}
-	if err := co.Broadcast(savepointPrefix + setting.Identifier(name)); err != nil {
+	if err := co.Broadcast(savepointPrefix + pgsql.Identifier(name)); err != nil {
 		return err
 	}
 	tx.savepoints = append(tx.savepoints, point)
@@ -120,7 +120,7 @@ func (co *Coordinator) releaseNth(i int) error {
 		return strings.HasPrefix(step.SQL, savepointPrefix) || strings.HasPrefix(step.SQL, modesPrefix)
 	})
 	tx.modes, tx.savepoints = tx.savepoints[i].modes, tx.savepoints[:i]
-	return co.owe(wire.QuietStep("RELEASE SAVEPOINT "+setting.Identifier(name)), maxOwed)
+	return co.owe(wire.QuietStep("RELEASE SAVEPOINT "+pgsql.Identifier(name)), maxOwed)
 }
 
 func (co *Coordinator) rollBackTo(name string) error {
@@ -142,5 +142,5 @@ func (co *Coordinator) rollBackToNth(i int) error {
 	tx.spanning.modes = tx.spanning.modes[:point.constraintModes]
 	co.restore(point)
 	co.portals.DropAfter(point.portals)
-	return co.owe(wire.QuietStep("ROLLBACK TO SAVEPOINT "+setting.Identifier(point.name)), 0)
+	return co.owe(wire.QuietStep("ROLLBACK TO SAVEPOINT "+pgsql.Identifier(point.name)), 0)
 }

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/parser"
@@ -98,7 +98,7 @@ func markOperands(tree proto.Message) {
 
 // markNames keeps the deparser from respelling a type, as it turns 't'::boolean into true, and quotes windows' and arguments' names, which it doesn't.
 func markNames(tree proto.Message) {
-	quoted := func(name string) string { return terse.Choose(name == "", "", pgx.Identifier{name}.Sanitize()) }
+	quoted := func(name string) string { return terse.Choose(name == "", "", pgsql.Identifier(name)) }
 	switch m := tree.(type) {
 	case *pg.TypeName:
 		if names := m.GetNames(); len(names) == 2 && names[0].GetString_().GetSval() == "pg_catalog" {

@@ -408,7 +408,7 @@ func spellingSteps(name, value string, inTransaction bool) []wire.Step {
 	if !inTransaction || !exact { // only set_config gives such a list, and that takes one too
 		return []wire.Step{{Op: wire.Query, SQL: setting.ConfigSQL(name, value)}}
 	}
-	return []wire.Step{wire.QuietStep(sql), wire.QuietStep("SHOW " + setting.Identifier(name))}
+	return []wire.Step{wire.QuietStep(sql), wire.QuietStep("SHOW " + pgsql.Identifier(name))}
 }
 
 // plainName reports whether PostgreSQL keeps an application's name as it is.

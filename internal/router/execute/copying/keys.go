@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/pgsql"
@@ -34,7 +33,7 @@ func (c *copyIn) generateKeys() (err error) {
 	}
 	schema := spec.Table.Schema
 	if len(spec.KeyDefaults) > 1 {
-		if schema, err = c.s.SchemaOf(c.s.Scope(), pgx.Identifier{spec.Table.Name}.Sanitize()); err != nil {
+		if schema, err = c.s.SchemaOf(c.s.Scope(), pgsql.Identifier(spec.Table.Name)); err != nil {
 			return err
 		}
 	}

@@ -5,8 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/pgmsg"
@@ -73,7 +72,7 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 // noteDraw comes before the router draws values for the rows.
 func (c *copyIn) noteDraw() {
 	if table := c.plan.Copy().Table; c.drawn == nil && table != nil && table.Numbered != nil {
-		c.drawn = &wire.Drawn{Table: pgx.Identifier{table.Schema, table.Name}.Sanitize(), At: waits.Now()}
+		c.drawn = &wire.Drawn{Table: pgsql.Qualified(table.Schema, table.Name), At: waits.Now()}
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/limited"
 	"zoneproof/internal/router/plan/pick"
@@ -49,7 +49,7 @@ func (w *write) lockAndReturn(claim *pick.Claim, paced bool) (executor.Query, *l
 	}
 	outputs := make([]string, len(rows.Names))
 	for i, name := range rows.Names {
-		outputs[i] = fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", w.Params+1+i, rows.Casts[i], pgx.Identifier{name}.Sanitize())
+		outputs[i] = fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", w.Params+1+i, rows.Casts[i], pgsql.Identifier(name))
 	}
 	sql := "SELECT " + strings.Join(outputs, ", ")
 	if len(outputs) == 0 {

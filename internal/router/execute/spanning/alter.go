@@ -63,7 +63,7 @@ func requireNonePending(s *executor.Env, a *plan.Alteration) error {
 func (t *side) requireUnnamed(s *executor.Env, names []catalog.Name) (err error) {
 	for _, name := range names {
 		if name == (catalog.Name{Name: t.Name}) {
-			if name.Schema, err = s.SchemaOf(s.Scope(), pgx.Identifier{name.Name}.Sanitize()); err != nil {
+			if name.Schema, err = s.SchemaOf(s.Scope(), pgsql.Identifier(name.Name)); err != nil {
 				return err
 			}
 		}

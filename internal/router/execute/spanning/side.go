@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
 )
@@ -35,7 +35,7 @@ type column struct {
 	Type catalog.KeyType
 }
 
-func (c column) quoted() string { return pgx.Identifier{c.Name}.Sanitize() }
+func (c column) quoted() string { return pgsql.Identifier(c.Name) }
 
 func list(columns []column, spell func(column) string) string {
 	items := make([]string, len(columns))
@@ -45,7 +45,7 @@ func list(columns []column, spell func(column) string) string {
 	return strings.Join(items, ", ")
 }
 
-func (t *side) table() string { return "ONLY " + pgx.Identifier{t.Schema, t.Name}.Sanitize() }
+func (t *side) table() string { return "ONLY " + pgsql.Qualified(t.Schema, t.Name) }
 
 // key is the expression that spells a row's, as an obligation does.
 func (t *side) key() string {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/sqlerr"
@@ -208,7 +208,7 @@ func (x *Index) ReturnsSet(node proto.Message) (found bool) {
 }
 
 // SequenceName spells one as [wire.Level] does.
-func SequenceName(schema, name string) string { return pgx.Identifier{schema, name}.Sanitize() }
+func SequenceName(schema, name string) string { return pgsql.Qualified(schema, name) }
 
 // SequenceOf returns the sequence that a literal names, or nil.
 func (n Names) SequenceOf(arg *pg.Node) *catalog.Relation {

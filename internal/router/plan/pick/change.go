@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/deparser"
@@ -126,7 +126,7 @@ func (c *Change) findPick(tree proto.Message, stmt ast.ChangeStmt) {
 		if left := addressTest(test, c.picked); left != nil {
 			c.test, c.tested = test, rowOf(stmt.GetRelation())
 			if table := ast.NameOf(left.GetFields()).Schema; table != "" {
-				c.tested = pgx.Identifier{table}.Sanitize()
+				c.tested = pgsql.Identifier(table)
 			}
 		}
 	}
@@ -229,7 +229,7 @@ func (c *Change) unnest(columns, casts []string, typed func(int, string) string,
 	var values, places, outputs []string
 	hasDomain := false
 	for i, name := range columns {
-		name, place := pgx.Identifier{name}.Sanitize(), fmt.Sprint("zoneproof_", i)
+		name, place := pgsql.Identifier(name), fmt.Sprint("zoneproof_", i)
 		values = append(values, fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", params+1+i, casts[i], name))
 		output := typed(i, place)
 		places, outputs, hasDomain = append(places, place), append(outputs, output+" AS "+name), hasDomain || output != place

@@ -3,10 +3,10 @@ package pick
 import (
 	"slices"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/ast"
 )
 
@@ -85,7 +85,7 @@ func (b *picker) readsMore(tree *pg.Node, target *pg.RangeVar, joins bool) bool 
 		case *pg.ColumnRef:
 			fields := m.GetFields()
 			first := fields[0].GetString_().GetSval()
-			own := len(fields) == 1 && slices.Contains(table.Columns, first) || len(fields) == 2 && pgx.Identifier{first}.Sanitize() == rowOf(target)
+			own := len(fields) == 1 && slices.Contains(table.Columns, first) || len(fields) == 2 && pgsql.Identifier(first) == rowOf(target)
 			return joins && !own
 		}
 		return false

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/deparser"
@@ -113,13 +113,13 @@ func (b *picker) pickedTable(stmt *pg.SelectStmt) *pg.RangeVar {
 }
 
 func rowOf(table *pg.RangeVar) string {
-	return pgx.Identifier{cmp.Or(table.GetAlias().GetAliasname(), table.GetRelname())}.Sanitize()
+	return pgsql.Identifier(cmp.Or(table.GetAlias().GetAliasname(), table.GetRelname()))
 }
 
 // keyOf gives all the rows of an unsharded table one key.
 func (b *picker) keyOf(from *pg.RangeVar) string {
 	table, _ := b.names.Relation(from)
-	return terse.Choose(table.Key == "", "0", rowOf(from)+"."+pgx.Identifier{table.Key}.Sanitize())
+	return terse.Choose(table.Key == "", "0", rowOf(from)+"."+pgsql.Identifier(table.Key))
 }
 
 func versionOf(row string) string {
@@ -144,7 +144,7 @@ func (b *picker) identityOf(row string) string {
 	}
 	var columns []string
 	for _, name := range b.table.Identity {
-		columns = append(columns, row+"."+pgx.Identifier{name}.Sanitize())
+		columns = append(columns, row+"."+pgsql.Identifier(name))
 	}
 	return "ROW(" + strings.Join(columns, ", ") + ")::pg_catalog.text"
 }
