@@ -69,7 +69,7 @@ func testGatheredRows(t *testing.T, s servers) {
 		"SELECT kind(x.s) FROM (SELECT s FROM orders o JOIN seats s ON s.k = o.seat) x",
 		"SELECT (SELECT kind(s) FROM seats s WHERE s.k = o.seat), (SELECT kind(s) FROM orders s WHERE s.k = o.seat) FROM orders o")
 	w.must("CREATE VIEW best AS SELECT * FROM seats ORDER BY k LIMIT 7; CREATE VIEW kinds AS SELECT k, kind(b.*) FROM best b")
-	w.same("SELECT kind(b), b.kind, b, (b).k FROM orders o LEFT JOIN best b ON b.k = o.seat",
+	w.same("SELECT kind(b), b.kind, (b).kind, b, (b).k FROM orders o LEFT JOIN best b ON b.k = o.seat",
 		"SELECT kind(best) FROM best",
 		"TABLE kinds",
 		"SELECT to_jsonb(b) FROM best b (x, y)",
@@ -78,7 +78,6 @@ func testGatheredRows(t *testing.T, s servers) {
 		"SELECT kind(v) FROM orders o JOIN seats v ON v.k = o.seat")
 	w.cluster.refused("SELECT kind(s) FROM orders o JOIN seats s ON s.k = o.seat WHERE EXISTS (SELECT FROM orders s WHERE s.k = o.seat)",
 		"SELECT kind(s) FROM orders o JOIN seats s ON s.k = o.seat GROUP BY s",
-		"SELECT (s).kind FROM orders o JOIN seats s ON s.k = o.seat",
 		"SELECT kind(s), (SELECT 1 AS s) FROM orders o JOIN seats s ON s.k = o.seat")
 	w.must("CREATE CAST (seats AS text) WITH FUNCTION named(seats)")
 	w.script("SELECT", `

@@ -128,7 +128,8 @@ func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) 
 		}
 		ast.EachChild(parent, func(child proto.Message) {
 			node, _ := child.(*pg.Node)
-			if isRow(node) && takesValue(parent, node) || g.callsOnRow(m, node.GetColumnRef()) {
+			_, selects := parent.(*pg.A_Indirection)
+			if isRow(node) && (takesValue(parent, node) || selects && !g.takesRecord(m, parent, node)) || g.callsOnRow(m, node.GetColumnRef()) {
 				uses = append(uses, node)
 			}
 		})
