@@ -121,5 +121,7 @@ func testOneTime(t *testing.T, s servers) {
 	assert.Equal(t, w.stock.do(request{sql: after}), w.cluster.do(request{sql: after}))
 	w.sameInOrder("UPDATE touched SET k = k; SELECT count(*) FROM touched WHERE at = now()",
 		"SELECT now() IS NULL FROM touched; UPDATE touched SET k = k WHERE k = 1 RETURNING at = now()")
-	w.cluster.refused("UPDATE stamped SET at = DEFAULT")
+	w.must("TRUNCATE stamped; INSERT INTO stamped VALUES (1), (2), (3), (4), (5)")
+	w.sameInOrder("UPDATE stamped SET at = DEFAULT; SELECT count(*) FROM stamped WHERE at = now()")
+	w.cluster.refused("UPDATE stamped SET day = DEFAULT")
 }
