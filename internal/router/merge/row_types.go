@@ -128,8 +128,7 @@ func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) 
 		}
 		ast.EachChild(parent, func(child proto.Message) {
 			node, _ := child.(*pg.Node)
-			_, selects := parent.(*pg.A_Indirection)
-			if isRow(node) && (takesValue(parent, node) || selects && !g.takesRecord(m, parent, node)) || g.callsOnRow(m, node.GetColumnRef()) {
+			if isRow(node) && g.takesValue(m, parent, node) || g.callsOnRow(m, node.GetColumnRef()) {
 				uses = append(uses, node)
 			}
 		})
@@ -139,8 +138,10 @@ func (g *gatherer) wholeRows(m *member, level *pg.SelectStmt) (uses []*pg.Node) 
 }
 
 // takesValue is false where t.* may stand for its columns, or t for an output.
-func takesValue(parent proto.Message, row *pg.Node) bool {
+func (g *gatherer) takesValue(m *member, parent proto.Message, row *pg.Node) bool {
 	switch parent.(type) {
+	case *pg.A_Indirection:
+		return !g.takesRecord(m, parent, row)
 	case *pg.FuncCall, *pg.NamedArgExpr, *pg.TypeCast, *pg.A_Expr, *pg.A_ArrayExpr, *pg.CoalesceExpr, *pg.MinMaxExpr, *pg.CaseExpr, *pg.CaseWhen,
 		*pg.JsonValueExpr, *pg.SubLink:
 		return true
