@@ -181,7 +181,7 @@ func (j *job) takeNotice(message backend.Message) {
 // takeSetting passes on a change that the client's statements made.
 func (j *job) takeSetting(message backend.Message) {
 	j.show(message)
-	if name, _, _ := bytes.Cut(message.Body(), []byte{0}); shapesPlans(inert.Code{}, string(name)) {
+	if name, _, _ := bytes.Cut(message.Body(), []byte{0}); shapesPlans(inert.Code{}.Without(inert.Folded), string(name)) {
 		j.mixPlans()
 	}
 	j.uncached = true

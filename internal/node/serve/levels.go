@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/wire"
 )
@@ -84,7 +85,7 @@ func (j *job) reachLevels(step *wire.Step) {
 // mayRecall reports whether the transaction is likely to call currval or lastval.
 func (j *job) mayRecall() bool {
 	code, _ := j.server.codeOf(j.Catalog)
-	return flagsOf(j.Steps)&(wire.Recalls|wire.DrawsUnnamed) != 0 || code.Recalls && j.End == wire.Stay
+	return flagsOf(j.Steps)&(wire.Recalls|wire.DrawsUnnamed) != 0 || code.Has(inert.Recalls) && j.End == wire.Stay
 }
 
 // catchUpAside uses values up on one of the node's own backends, so that currval and lastval don't give them.
@@ -154,7 +155,7 @@ func (j *job) findUndrawn(step *wire.Step, parts []schema.Part) {
 	if step.Flags&wire.AsksUndrawn == 0 || j.draws.forLevels != nil || flagsOf(j.Steps)&(wire.DrawsUnnamed|wire.ShowsSQL) != 0 {
 		return
 	}
-	if code, _ := j.server.codeOf(j.Catalog); !code.Recalls {
+	if code, _ := j.server.codeOf(j.Catalog); !code.Has(inert.Recalls) {
 		return
 	}
 	var names []string

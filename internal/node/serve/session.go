@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/wire"
 )
 
@@ -114,7 +115,7 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 	code, _ := s.codeOf(catalog)
 	st.session = session{
 		settings: st.open.Settings, settingsID: identify(st.open.Settings),
-		catalog: catalog, distrusted: s.roles.use(st.open.Role), hidden: code.Declared, steadyAtStart: s.steady.proof.Load(),
+		catalog: catalog, distrusted: s.roles.use(st.open.Role), hidden: code.Has(inert.Declared), steadyAtStart: s.steady.proof.Load(),
 	}
 	if fresh {
 		st.backend, err = s.pool.Open(st.specFor(catalog))

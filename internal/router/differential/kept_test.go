@@ -14,6 +14,7 @@ func TestWhatOneClientLeavesToTheNext(t *testing.T) {
 		"plans from before DDL":        testPlansFromBeforeDDL,
 		"a type from before the block": testTypeFromBeforeTheBlock,
 		"tenants' row types":           testTenantsRowTypes,
+		"definers' row types":          testDefinersRowTypes,
 		"tenants' text search":         testTenantsTextSearch,
 		"a weak ISBN":                  testPlanUnderWeakISBNs,
 		"a setting's old name":         testOldNameOfASetting,
@@ -108,6 +109,29 @@ func testTenantsRowTypes(t *testing.T, s servers) {
 		w.must("CREATE FUNCTION common.in_yen() RETURNS text LANGUAGE plpgsql SET search_path = yen AS 'BEGIN RETURN common.quote(); END'")
 		s.asNewClient(t, "euro", "SELECT common.in_yen()")
 		s.asNewClient(t, "euro", "SELECT common.quote()")
+	})
+}
+
+// The text of the path is the same for both tenants, but its schemas are not.
+func testDefinersRowTypes(t *testing.T, s servers) {
+	s.within(t, []string{"shop"}, func(w twins) {
+		for places, tenant := range []string{"kiosk", "stall"} {
+			w.must("CREATE ROLE " + tenant)
+			defer w.must("DROP ROLE " + tenant)
+			w.must("GRANT " + tenant + " TO CURRENT_USER")
+			w.must(fmt.Sprintf(`CREATE SCHEMA %[1]s AUTHORIZATION %[1]s; GRANT USAGE ON SCHEMA shop TO %[1]s; CREATE TABLE %[1]s.prices (price numeric(9,%d));
+				CREATE FUNCTION %[1]s.offer() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN shop.quote(); END';
+				ALTER FUNCTION %[1]s.offer() OWNER TO %[1]s`, tenant, places))
+			defer w.must("DROP OWNED BY " + tenant + " CASCADE")
+		}
+		for _, own := range []string{"", `SET search_path = "$user"`, "SET search_path = kiosk, stall"} {
+			w.must("SET check_function_bodies = off; CREATE OR REPLACE FUNCTION shop.quote() RETURNS text LANGUAGE plpgsql " + own +
+				" AS 'DECLARE r prices%ROWTYPE; BEGIN r.price := 5.49; RETURN r.price; END'")
+			for range 3 {
+				s.asNewClient(t, "shop", `SET search_path = "$user"`, "BEGIN", "SELECT kiosk.offer()", "COMMIT")
+				s.asNewClient(t, "shop", `SET search_path = "$user"`, "BEGIN", "SELECT stall.offer()", "COMMIT")
+			}
+		}
 	})
 }
 

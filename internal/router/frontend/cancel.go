@@ -7,6 +7,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -38,7 +39,7 @@ func (k *cancelKeys) register(c *Client, router int) (revoke func()) {
 	}
 	_, _ = rand.Read(key.secret) // it never fails
 	for {
-		process := (1+mathrand.Uint32N(math.MaxInt32/routerSlots))*routerSlots + uint32(router%routerSlots)
+		process := (1+(firstProcess+processes.Add(1))%(math.MaxInt32/routerSlots))*routerSlots + uint32(router%routerSlots)
 		if _, taken := k.sessions.LoadOrStore(process, key); !taken {
 			c.PID = process
 			k.announce(c, key.secret)
@@ -46,6 +47,12 @@ func (k *cancelKeys) register(c *Client, router int) (revoke func()) {
 		}
 	}
 }
+
+// Pids come in turn, since a node takes one that it has seen lately for the same session.
+var (
+	firstProcess = mathrand.Uint32()
+	processes    atomic.Uint32
+)
 
 // announce tells a door too. A client keeps its first key, however often its session moves.
 func (k *cancelKeys) announce(c *Client, secret []byte) {
