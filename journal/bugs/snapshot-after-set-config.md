@@ -1,4 +1,4 @@
-# A block's snapshot was later than its first query (fixed on one shard, open on several)
+# A block's snapshot was later than its first query
 
 **How it showed.**
 
@@ -34,20 +34,21 @@ That answer is wrong in one run, or an error in both. S was any shard. So a cure
 
 The last three give up something that is promised. **A second reading found that the first need not.** The opener could wait briefly for all shards, and the block get 40001 only if it then used one that had not answered. So a cure is possible.
 
-It was not built, since it would be worse than the bug. Only an open transaction keeps a snapshot, so each such block would hold a backend on every shard until its next query, and with row security that is every block at this level.
-The whole cluster would then have no more of them open than one node has backends, and any shard with a queue would delay them all. Its own blocks would get 40001 on every try.
-Blocks could share an exported snapshot only if they came together, and each would need a second backend to import it.
+It was first left unbuilt, for fear of holding a backend on every shard for each such block. But a weaker promise is no fix, and `SET LOCAL` spares a client that cost.
 
-## What is promised instead
+## The fix on several shards
 
-With several shards, a block's snapshot is taken by its first query that runs on a shard. It has every commit that was acknowledged before that query was sent, and none that began after its answer.
-It then stays the same, and conflicts with later commits give 40001.
+An opener takes a snapshot on every primary that admits requests (`router/txn/early_snapshot.go`). These **spares** are not parts of the transaction, so no commit, rollback or `SET` waits for them, and their loss costs nothing.
+A spare becomes a part when the block first goes to its shard, and then catches up with the savepoints and settings. The first statement that uses rows frees the others.
+Any request that would use rows on a part without the opener's snapshot gets 40001. That one check covers a silent shard, a failover, a new shard and a statement that starts over. It comes once the shard has a primary, so that retries don't spin.
 
-An opener reads no row. So the block reads and writes just what it would in PostgreSQL had it begun at that query, and both levels rule out the same anomalies as there.
-Only a client that uses an opener to fix the moment can tell, such as one that frees a lock and then expects to read what it saw under it. It should begin with a query that names the key.
+| Not taken | Why |
+|---|---|
+| Ordinary parts on all shards, at one cut | One silent shard would fail every such block. A block uses one shard, so it needs no cut |
+| Spares on replicas | The opener itself may take a lock or set a token, after which that snapshot is too old |
 
-On any cluster, a protocol `Parse` takes no snapshot by itself.
+**Cost.** A prototype's block took 15 ms on four shards, not 8. A silent or full shard delays each opener by up to a second, until the router counts it as down. An opener during its own shard's failover leads to 40001. Blocks that begin with a key pay nothing.
 
-**Tests.** `TestALoneShard/the_first_query's_snapshot` compares with PostgreSQL, and `TestWhatCodeMayDoAndSee/a_late_snapshot` pins the promise.
+A protocol `Parse` takes no snapshot by itself. PostgreSQL's manual ties the snapshot to the first statement, and `Parse` runs none.
 
-**Still open.** What is left above is a wrong answer, as an independent tester of the known list showed in release 0.3.0. `TestWhatShardsDecideAlone/a_block's_first_snapshot` is expected to fail.
+**Tests.** `TestALoneShard/the_first_query's_snapshot`, `TestWhatCodeMayDoAndSee/a_late_snapshot` and `TestASnapshotFromBeforeTheBlockNamedItsShard`.

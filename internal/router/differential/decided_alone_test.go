@@ -19,7 +19,6 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 		"draws of AFTER triggers":    testDrawsOfAfterTriggers,
 		"locks of AFTER triggers":    testLocksOfAfterTriggers,
 		"a trigger's default time":   testDefaultTimeUnderATrigger,
-		"a block's first snapshot":   testFirstSnapshotOfABlock,
 		"a skipped partner":          testTriggerThatSkipsAPartner,
 		"a subquery's value":         testValueOfASubquery,
 		"today in a made-up zone":    testTodayInAMadeUpZone,
@@ -167,14 +166,6 @@ func loggedActs(body string) string {
 		INSERT INTO @totals VALUES (KA, 0), (KB, 0);
 		CREATE FUNCTION @record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + body + ` RETURN NULL; END';
 		CREATE TRIGGER record AFTER INSERT ON @acts FOR EACH ROW EXECUTE FUNCTION @record()`
-}
-
-func testFirstSnapshotOfABlock(t *testing.T, s servers) {
-	reader, writer := connect(t, s.URL(0)), connect(t, s.URL(0))
-	writer.must("CREATE TABLE dials (v int); INSERT INTO dials VALUES (1)")
-	reader.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT set_config('app.tenant', '7', true)")
-	writer.must("UPDATE dials SET v = 2")
-	knownbug.Expect(t, "snapshot-after-set-config", unlike("[1]", reader.must("TABLE dials")), "gives [2]")
 }
 
 func testValueOfASubquery(t *testing.T, s servers) {

@@ -110,7 +110,7 @@ func (c *Carried) betweenTransactions() resume.State {
 func (c *Carried) inTransaction(bound bool) resume.State {
 	co, state := c.co, c.betweenTransactions()
 	tx := &co.Tx
-	used := bound || c.used || c.lost || tx.failed || tx.mayWrite || tx.onlyReads || len(tx.setup) > 0 || co.Config.Save() != co.Config.AtBegin() ||
+	used := bound || c.used || c.lost || tx.failed || tx.early.taken || tx.mayWrite || tx.onlyReads || len(tx.setup) > 0 || co.Config.Save() != co.Config.AtBegin() ||
 		!tx.explicit && tx.modes != plan.Modes{}
 	state.Flags |= resume.Explicit.If(tx.explicit) | resume.Failed.If(tx.failed) | resume.Used.If(used)
 	for _, p := range tx.parts {

@@ -106,7 +106,7 @@ func TestWhatASessionHasSeenMovesWithIt(t *testing.T) {
 	third, forged := behindFakeDoor(t, new(fakeDoor))
 	forged.Restore(resume.State{Floor: floor, Flags: resume.Explicit, Modes: resume.Modes{Isolation: "serializable; COMMIT"}})
 	require.Equal(t, floor, third.NotBefore(wire.Commit), "no request runs before a shard has judged the floor")
-	require.Equal(t, "BEGIN", third.Tx.begin())
+	require.Equal(t, "BEGIN", third.Tx.begin(third.Tx.opening))
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00zoneproof.pid\x001\x00")))
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00ROLE\x00postgres\x00")))
 }

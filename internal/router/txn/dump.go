@@ -34,6 +34,8 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 
 func (co *Coordinator) cutAllShards(at *Place) error {
 	tx, shards := &co.Tx, co.AllShards()
+	tx.early.freeSpares() // those are no cut
+	tx.early.taken = false
 	err := co.Cut(shards, &footprint.Everything, false, func(shard int) Request {
 		steps := []wire.Step{{Op: wire.Query, SQL: "SELECT"}}
 		if tx.IsOpen(shard) {

@@ -52,6 +52,8 @@ type exchange struct {
 	// outOfOrder says that it opens its part while the statement may hold backends of higher shards.
 	// It waits only briefly for one, and crowdedOut says that none came.
 	outOfOrder, crowdedOut bool
+	// dispensable says that nothing rests on its outcome, so that it ends with ctx.
+	dispensable bool
 	// owed counts the steps before the caller's, and done those that have succeeded.
 	owed, done int
 	// mark is where the client's output stood before this request's.
@@ -148,6 +150,10 @@ func (x *exchange) start() {
 		p.open.After = x.after()
 		p.open.Session, p.open.NotBefore = co.PID(), co.NotBefore(x.request.End)
 		x.request.Open, p.obligations = &p.open, obligations{}
+	}
+	if x.missesSnapshot() { // by now the shard has a primary, so a retry can succeed
+		x.unsent = errNoSnapshot
+		return
 	}
 	if x.unsent = co.carried.awaitEvictions(x); x.unsent != nil {
 		return
@@ -377,7 +383,7 @@ func (x *exchange) receive() (wire.Reply, error) {
 	for ctx := x.ctx; ; {
 		reply, err := x.listen(ctx, stream)
 		if err != nil && !errors.Is(err, fleet.ErrLost) {
-			if co.Interrupt.life.Err() == nil {
+			if x.awaitsOutcome() {
 				stream.Cancel()
 				ctx = co.Interrupt.life
 				continue
@@ -416,6 +422,9 @@ func (x *exchange) receive() (wire.Reply, error) {
 		}
 	}
 }
+
+// awaitsOutcome reports whether an interrupted request is still to be heard to its end.
+func (x *exchange) awaitsOutcome() bool { return x.co.Interrupt.life.Err() == nil && !x.dispensable }
 
 // holdAnswers lets earlier answers share a packet with that of a replica read, if
 // it is quick. Such a read often comes in one pipeline with the SET of a token.

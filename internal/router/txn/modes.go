@@ -19,11 +19,13 @@ func needsSnapshot(p *plan.Plan) bool { return !p.Has(effect.NoSnapshot) || p.Ta
 // answeredApart are the kinds of PostgreSQL's own statements that a router may answer with no backend of the transaction's.
 var answeredApart = []plan.Kind{plan.Query, plan.Set, plan.Prepare, plan.Deallocate, plan.Discard, plan.Close}
 
-// OwesSnapshot reports whether such an answer must first fix its block's snapshot, as in PostgreSQL. It can only if there
-// is one shard, since nothing yet says which the block will use (journal/bugs/snapshot-after-set-config.md).
+// OwesSnapshot reports whether such an answer must first fix its block's snapshot, as in PostgreSQL.
 func (s *State) OwesSnapshot(p *plan.Plan) bool {
-	if !slices.Contains(answeredApart, p.Kind) || !needsSnapshot(p) || !s.Tx.InBlock() || !s.Isolated() || s.View.Map().Shards() > 1 {
+	if !slices.Contains(answeredApart, p.Kind) || !needsSnapshot(p) || !s.Tx.InBlock() || !s.Isolated() {
 		return false
+	}
+	if s.View.Map().Shards() > 1 {
+		return !s.Tx.early.taken && len(s.Tx.shards) == 0
 	}
 	return !s.Tx.HasPart(0) || !s.Tx.part(0).hasSnapshot
 }

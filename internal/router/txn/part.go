@@ -28,8 +28,8 @@ type part struct {
 	// drew says that it may have drawn from a sequence, and outdrawn lists those from which another backend may have since.
 	drew     bool
 	outdrawn []string
-	// hasSnapshot says that a statement has taken one.
-	hasSnapshot bool
+	// hasSnapshot says that a statement has taken one, and early that the transaction's earlySnapshot is that one.
+	hasSnapshot, early bool
 	// tied is what the transaction's was when the part last answered.
 	tied        bool
 	portals     replicaPortals

@@ -106,6 +106,8 @@ func (s *State) AnyShard() int {
 	switch {
 	case s.Tx.started:
 		return s.Tx.last
+	case len(s.Tx.early.spares) > 0:
+		return s.Tx.early.spares[0].shard
 	case s.Repeating(): // the other router chose that one
 		return s.carried.round.applied.Shard
 	case s.Tx.explicit:

@@ -39,7 +39,7 @@ func (x *exchange) mapLags() bool {
 
 // misrouted ends a request that a shard has refused for its map. The router has that shard's by now.
 func (x *exchange) misrouted(reply *wire.Reply) error {
-	if reply.Misrouted {
+	if reply.Misrouted && !x.part.early { // or else no other shard has its snapshot
 		x.withdraw()
 		x.request.End = wire.Stay // the part goes on
 	} else if _, err := x.lose(false, ErrRowsMoved); !x.opens || x.reopens || !x.restart() {

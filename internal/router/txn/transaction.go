@@ -61,6 +61,7 @@ type transaction struct {
 	shards []int
 	keyed  bool
 	first  firstKey
+	early  earlySnapshot
 	// dumps says that it has called zoneproof.begin_dump.
 	dumps bool
 	// confined says that code may have run SET CONSTRAINTS, so that it can use no second shard.
@@ -130,6 +131,7 @@ func (tx *transaction) Use(at *Place) {
 	if !at.takesSnapshot() {
 		return
 	}
+	tx.early.freeSpares(tx.last)
 	usesRows := at.Scope != wire.NoKey || !at.Footprint.Empty() // unlike an advisory lock or a nextval
 	tx.Clock.Use(at.Site(), usesRows, at.WritesRows || usesRows && at.Flags&wire.Writes != 0, at.Ticks, at.Flags&wire.DDL != 0)
 	if len(at.Shards) > 1 {
@@ -181,6 +183,7 @@ func (tx *transaction) abandon() {
 	for _, p := range tx.parts {
 		p.close()
 	}
+	tx.early.freeSpares()
 	clear(tx.parts)
 	tx.parts = tx.parts[:0]
 }
@@ -191,8 +194,11 @@ func (co *Coordinator) join(at *Place, whole bool) *part {
 	if p := co.Tx.part(at.Shard); p != nil {
 		return p
 	}
+	if p := co.Tx.adoptSpare(at.Shard); p != nil {
+		return p
+	}
 	p := co.newPart(at.Shard, co.Config.Committed())
-	p.open.Begin, p.open.Scope, p.open.Key = co.Tx.begin(), at.Scope, at.Key
+	p.open.Begin, p.open.Scope, p.open.Key = co.Tx.begin(co.Tx.opening), at.Scope, at.Key
 	p.owed = slices.Clone(co.Tx.setup)
 	if lone := whole && !co.Tx.explicit; co.ReadsReplicas(lone) {
 		// A merge reads in pages, so a replica can fail it as it fails a block.
@@ -209,11 +215,11 @@ func (s *State) newPart(shard int, settings *setting.Values) *part {
 	}}
 }
 
-func (tx *transaction) begin() string {
-	if tx.opening == (plan.Modes{}) && !tx.explicit {
+func (tx *transaction) begin(modes plan.Modes) string {
+	if modes == (plan.Modes{}) && !tx.explicit {
 		return ""
 	}
-	return "BEGIN" + spellModes(tx.opening)
+	return "BEGIN" + spellModes(modes)
 }
 
 func spellModes(m plan.Modes) (sql string) {
