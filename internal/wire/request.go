@@ -268,7 +268,7 @@ const (
 	Outdrawn
 	// PausesTurns joins PausesTriggers if the statement stores zoneproof.turns instead, and pauses at each. Those replies have Levels, and so may each Resume.
 	PausesTurns
-	// AsksUndrawn asks for a reply's Undrawn, if some function may call currval or lastval.
+	// AsksUndrawn is set only by routers of the previous release, which do without an answer.
 	AsksUndrawn
 )
 
@@ -318,7 +318,7 @@ type Reply struct {
 	Misrouted bool
 	// Obligations are what the steps have left for the router to check, whether or not they succeeded.
 	Obligations []Obligation
-	// Undrawn names some of the steps' Sequences from which the stream has yet to draw.
+	// Undrawn is sent only by nodes of the previous release, and ignored.
 	Undrawn []string
 }
 

@@ -82,12 +82,6 @@ func (k Key) OutdateDraws(sequences []string) Call {
 	return Call{SQL: "SELECT zoneproof.outdate_draws($1, $2)", Params: [][]byte{k.secret, list}}
 }
 
-// Undrawn gives a list in JSON, of those among some sequences that the backend has no currval for.
-func (k Key) Undrawn(sequences []string) Call {
-	list, _ := json.Marshal(sequences) // strings always encode
-	return Call{SQL: "SELECT zoneproof.undrawn($1, $2)", Params: [][]byte{k.secret, list}}
-}
-
 // LevelsOf returns those of some parts.
 func LevelsOf(parts []Part) (levels []wire.Level) {
 	for _, part := range parts {

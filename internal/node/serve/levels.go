@@ -3,7 +3,6 @@ package serve
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 
@@ -24,7 +23,6 @@ type leveling struct {
 	left    map[string]int
 	lifted  []string
 	reached []wire.Level
-	undrawn []string
 	// asked has an entry for each call that has yet to answer, which finds the parts in its answer. Known learns of them.
 	asked []func(answer []byte) []schema.Part
 	known *levels.Parts
@@ -146,28 +144,7 @@ func (j *job) readLevels(step *wire.Step) {
 	}
 	if last != nil {
 		j.queueLeveling(j.key.ReadParts(last), func(answer []byte) []schema.Part { return schema.ParseParts(last, answer) })
-		j.findUndrawn(step, last)
 	}
-}
-
-// findUndrawn follows the last step that names some sequences. A catch-up on the client's backend draws, and may forget its draws.
-func (j *job) findUndrawn(step *wire.Step, parts []schema.Part) {
-	if step.Flags&wire.AsksUndrawn == 0 || j.draws.forLevels != nil || flagsOf(j.Steps)&(wire.DrawsUnnamed|wire.ShowsSQL) != 0 {
-		return
-	}
-	if code, _ := j.server.codeOf(j.Catalog); !code.Has(inert.Recalls) {
-		return
-	}
-	var names []string
-	for _, part := range parts {
-		names = append(names, part.Sequence)
-	}
-	j.queueLeveling(j.key.Undrawn(names), func(answer []byte) []schema.Part {
-		var undrawn []string
-		_ = json.Unmarshal(answer, &undrawn) // the shard's own function wrote it
-		j.leveling.undrawn = append(j.leveling.undrawn, undrawn...)
-		return nil
-	})
 }
 
 func (l *leveling) take(value []byte) {
