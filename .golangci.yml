@@ -72,6 +72,10 @@ linters:
           files: ["**/internal/node/**", "**/internal/election/**", "!$test"]
           deny:
             - {pkg: zoneproof/internal/router, desc: what a node and a router share belongs in wire}
+        preference:
+          files: ["**/internal/election/preference/**", "**/internal/election/roster/**", "!$test"]
+          list-mode: strict # a preference can't reach a vote, and does no I/O
+          allow: [cmp$, fmt$, math$, slices$, strings$, time$, zoneproof/internal/election/roster$, zoneproof/internal/wal$]
         under-seat:
           files: ["**/internal/node/seat/*/*.go", "**/internal/node/repair/**", "!$test"]
           deny:

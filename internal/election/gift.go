@@ -25,7 +25,7 @@ func (g Gift) extends(era Era, end wal.Position) bool {
 
 // tradesGifts is Message.Gifts.
 func (m *Machine) tradesGifts() bool {
-	return m.config.Gifts && m.proven && m.warm && m.defeats == 0 && !m.needsCopy && !m.fitness.Sick &&
+	return m.config.Gifts && m.proven && m.warm && m.defeats == 0 && !m.needsCopy && !m.advisor.Fitness().Sick &&
 		m.position == m.claim() && (m.task.Kind == Settle || m.task.Kind == Follow)
 }
 
@@ -39,7 +39,10 @@ func (m *Machine) GiftFor(seat Seat) Gift {
 	gift := Gift{Era: self.era(), After: level.Position, End: self.Position}
 	possible := self.Gifts && level.Gifts && gift.Era != Era{} && gift.extends(level.era(), level.Position) && gift.End.LSN-gift.After.LSN <= giftBytes
 	level.Position = gift.End
-	if !possible || level.Fitness.Behind || m.settlement.barred[seat] || m.compareCandidates(&level, &self, m.namers()) <= 0 {
+	if !possible || level.Fitness.Behind || m.advisor.Barred(seat) {
+		return Gift{}
+	}
+	if namers := m.namers(); m.advisor.Compare(level.asCandidate(namers), self.asCandidate(namers)) <= 0 {
 		return Gift{}
 	}
 	return gift

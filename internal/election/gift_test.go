@@ -9,7 +9,7 @@ import (
 // pauseMoves leaves the next election to the seat with more WAL.
 func (s *scene) pauseMoves() {
 	for _, h := range s.all() {
-		h.node.machine.Bar([election.Seats]bool{true, true, true})
+		h.node.machine.Advisor().Bar([election.Seats]bool{true, true, true})
 	}
 }
 

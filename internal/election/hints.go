@@ -42,7 +42,7 @@ func (m *Machine) Fork() (fork wal.Position) {
 func (m *Machine) Inherits(giver Seat, offered wal.Position) (held wal.Position, decided bool) {
 	p, third := &m.peers[giver], &m.peers[Seats-m.config.Self-giver]
 	switch {
-	case third.alive() || !m.proven || !m.warm || m.fitness.Sick || m.needsCopy || m.position != m.claim():
+	case third.alive() || !m.proven || !m.warm || m.advisor.Fitness().Sick || m.needsCopy || m.position != m.claim():
 		return held, true
 	case !p.alive() || m.Outdated(&p.last) || p.last.Eras.of(offered.Epoch) != m.eras().of(offered.Epoch):
 		return held, false

@@ -3,15 +3,16 @@ package election
 import (
 	"cmp"
 	"slices"
-	"time"
 
+	"zoneproof/internal/election/preference"
+	"zoneproof/internal/election/roster"
 	"zoneproof/internal/wal"
 )
 
 // TickInterval is how often the driver calls Tick and sends a heartbeat. Time is
 // counted in ticks, so a seat's own pauses are not held against its peers.
 // Safety depends on none of these figures.
-const TickInterval = 50 * time.Millisecond
+const TickInterval = roster.TickInterval
 
 const (
 	suspectTicks  = 7  // a peer has said nothing
@@ -106,12 +107,8 @@ type Machine struct {
 
 	pledging   pledging
 	stumbling  stumbling
-	unscrubbed bool
 	inspecting bool
-	gauges     gauges
-	fitness    Fitness
-	verdict    verdict
-	settlement settlement
+	advisor    *preference.Advisor
 }
 
 // New starts a machine. Its first task is to settle.
@@ -124,7 +121,8 @@ func New(config Config) *Machine {
 		m.state = State{Epoch: wal.FoundingEpoch, Lost: !config.Chartered, Incarnations: config.Incarnations}
 		m.state.Ancestry = cmp.Or(config.State.Ancestry, Ancestry{Eras: Eras{foundingEra}})
 	}
-	m.fitness.Streamless = m.state.Lost
+	m.advisor = preference.New(config.Self, config.Order, advisorsView{m})
+	m.advisor.SetStreamless(m.state.Lost)
 	m.incarnation, m.highest = m.state.Incarnations[config.Self], m.state.Epoch
 	m.Assign(config.Incarnations)
 	return m
@@ -160,7 +158,7 @@ func (m *Machine) Tick() {
 // Receive takes a peer's message.
 func (m *Machine) Receive(message Message) {
 	self, from := m.config.Self, message.From
-	if !from.valid() || from == self || message.Incarnations[from] < m.state.Incarnations[from] {
+	if !from.Valid() || from == self || message.Incarnations[from] < m.state.Incarnations[from] {
 		return
 	}
 	m.learn(message.Incarnations)
@@ -187,7 +185,7 @@ func (m *Machine) Receive(message Message) {
 		m.benched = max(m.benched, courtesyTicks)
 	}
 	p.last, p.silence = message, 0
-	m.settlement.learn(message.Home)
+	m.advisor.LearnHome(message.Home)
 	m.learnVouch(message.Vouch)
 	m.learnDue(message.Due)
 	if message.Epoch > m.highest {
@@ -303,7 +301,7 @@ func (m *Machine) Ended(task Task, result Result) {
 func (m *Machine) Resigned(task Task, successor Seat) {
 	if task == m.task && m.phase == Leading {
 		m.warm = false
-		m.noteYield()
+		m.advisor.Yielded()
 		m.enter(Searching, successor)
 		m.advance()
 	}
@@ -336,7 +334,7 @@ func (m *Machine) Message() Message {
 func (m *Machine) view() Message {
 	view := Message{
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
-		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.fitness, Home: m.settlement.home,
+		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.advisor.Fitness(), Home: m.advisor.Home(),
 		Pledges: m.viewPledges(), Gifts: m.tradesGifts(), KeepsEras: true, Vouch: m.saved.Ancestry.Vouch, Eras: *m.eras(),
 		Due: m.state.Ancestry.Due, // even unsaved, or the other two would elect meanwhile
 	}

@@ -4,24 +4,24 @@
 // A Machine has no I/O, clock or goroutine. Its driver feeds it ticks, messages
 // and the results of tasks, and after each one acts on its Output. Seats don't
 // ask and answer: each repeats its whole view in every Message, so a message
-// may be lost, late or repeated without harm.
+// may be lost, late or repeated without harm. Which seat would lead best is for
+// package preference to say.
 package election
 
-import "zoneproof/internal/wal"
+import (
+	"zoneproof/internal/election/preference"
+	"zoneproof/internal/election/roster"
+	"zoneproof/internal/wal"
+)
 
 // Seats is the number of seats in a shard.
-const Seats = 3
+const Seats = roster.Seats
 
 // Seat is one of a shard's seats, 0 to 2.
-type Seat int8
+type Seat = roster.Seat
 
 // Nobody is the absence of a seat.
-const Nobody Seat = -1
-
-// Peers returns the other two seats.
-func (s Seat) Peers() [2]Seat { return [2]Seat{(s + 1) % Seats, (s + 2) % Seats} }
-
-func (s Seat) valid() bool { return s >= 0 && s < Seats }
+const Nobody = roster.Nobody
 
 // Order is a shard's seats by preference. It spreads primaries evenly over the
 // zones, and a lost zone's primaries evenly over the other two.
@@ -77,9 +77,9 @@ type Message struct {
 	// Gifts says that the seat could give or take one now.
 	Gifts bool `cbor:",omitempty"`
 
-	Fitness Fitness
-	Home    Home    `cbor:",omitzero"`
-	Pledges Pledges `cbor:",omitzero"`
+	Fitness preference.Fitness
+	Home    preference.Home `cbor:",omitzero"`
+	Pledges Pledges         `cbor:",omitzero"`
 }
 
 // Flags qualify a Message.

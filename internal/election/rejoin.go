@@ -20,7 +20,9 @@ func (m *Machine) direct() {
 func (m *Machine) start(task Task) {
 	task.ID = m.task.ID + 1
 	m.task, m.settled, m.history = task, false, nil
-	m.fitness.Streamless = m.fitness.Streamless || task.rebuilds()
+	if task.rebuilds() {
+		m.advisor.SetStreamless(true)
+	}
 	if task.Kind == Follow {
 		m.history = m.peers[task.Leader].last.History
 	}
@@ -74,8 +76,7 @@ func (m *Machine) third() *peer { return &m.peers[Seats-m.config.Self-m.subject]
 
 // thirdIsUp takes the leader's word too. After an outage, each survivor ignores this seat until its own pledge has ended.
 func (m *Machine) thirdIsUp() bool {
-	link := m.fitnessOf(m.subject).Links[Seats-m.config.Self-m.subject]
-	return m.third().alive() || link != 0 && link != unreachable
+	return m.third().alive() || m.peers[m.subject].last.Fitness.Reaches(Seats-m.config.Self-m.subject)
 }
 
 // thirdIsSafe says that two other disks hold all that this one answers for, as any log of a later epoch does.

@@ -8,7 +8,7 @@ import (
 
 func TestAnElectionPassesOverAnUnscrubbedSeat(t *testing.T) {
 	play(t, func(s *scene) {
-		s.a.node.machine.SetUnscrubbed(true)
+		s.a.node.machine.Advisor().SetUnscrubbed(true)
 		s.run(3 * tick)
 		s.p.powerOff()
 		s.expectLeader(s.b, 10*tick)
@@ -18,7 +18,7 @@ func TestAnElectionPassesOverAnUnscrubbedSeat(t *testing.T) {
 
 func TestAnUnscrubbedSeatLeadsOnlyUntilAScrubbedOneCan(t *testing.T) {
 	play(t, func(s *scene) {
-		s.a.node.machine.SetUnscrubbed(true)
+		s.a.node.machine.Advisor().SetUnscrubbed(true)
 		s.losesGifts = true
 		s.writeWithout(s.b)
 		s.p.powerOff()

@@ -239,7 +239,7 @@ func (h *host) vouch() {
 func (h *host) switchOver() {
 	if p := h.leader(); p != nil && h.now >= p.pausedUntil {
 		successor := p.peer().seat
-		p.machine.Chose(successor, true)
+		p.machine.Advisor().Chose(successor, true)
 		p.handOver(successor)
 	}
 }

@@ -214,7 +214,7 @@ func (n *node) tick() {
 func (n *node) keepSlot() {
 	if n.primary != nil && n.primary.established() || n.replica != nil && !n.replica.replaced && n.replica.readable() {
 		n.disk.slot = n.disk.slot || !n.pinned
-		n.machine.SetStreamless(!n.disk.slot)
+		n.machine.Advisor().SetStreamless(!n.disk.slot)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/clocks"
 	"zoneproof/internal/election"
+	"zoneproof/internal/election/preference"
 )
 
 // The model of slowness, and of the driver's readings of it.
@@ -71,7 +72,7 @@ func (n *node) flushTime() millis {
 // meters are a node's instruments.
 type meters struct {
 	heard, roundTrips [election.Seats]millis
-	load              election.Load
+	load              preference.Load
 	sampled           millis
 }
 
@@ -93,7 +94,7 @@ func (n *node) examine() {
 	if n.now-n.meters.sampled >= 4*tick {
 		n.meters.load, n.meters.sampled = n.load(), n.now
 	}
-	r := election.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: n.lateness().duration(), Load: n.meters.load}
+	r := preference.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: n.lateness().duration(), Load: n.meters.load}
 	if n.queueing {
 		r.Queued = max(n.queued, 20)
 	}
@@ -102,7 +103,7 @@ func (n *node) examine() {
 		link.RoundTrip, link.Sent = n.meters.roundTrips[seat].duration(), 1
 		link.Lost = n.mislaid
 		link.Skew = clocks.Tolerances((n.seats[seat].ahead - n.ahead).duration())
-		if n.machine.Lossy() {
+		if n.machine.Advisor().Lossy() {
 			link.Sent += probesPerTick
 		}
 		for range link.Sent {
@@ -112,23 +113,23 @@ func (n *node) examine() {
 		}
 	}
 	n.mislaid = min(-n.mislaid, 0)
-	n.machine.SetSick(n.sick)
-	n.machine.Examine(r)
+	n.machine.Advisor().SetSick(n.sick)
+	n.machine.Advisor().Examine(r)
 }
 
 // load shares a machine's cores by demand, which wavers by a tenth. A replica
 // takes a quarter of what its primary does.
-func (n *node) load() election.Load {
+func (n *node) load() preference.Load {
 	own, others := n.demand, n.others
 	if own+others == 0 {
-		return election.Load{Cores: machineCores}
+		return preference.Load{Cores: machineCores}
 	}
 	if n.primary == nil {
 		own /= 4
 	}
 	own, others = own*(0.9+n.rand.Float32()/5), others*(0.9+n.rand.Float32()/5)
 	granted := min(machineCores/(own+others), 1)
-	return election.Load{Cores: machineCores, Busy: (own + others) * granted, Own: own * granted, Stolen: n.stolen}
+	return preference.Load{Cores: machineCores, Busy: (own + others) * granted, Own: own * granted, Stolen: n.stolen}
 }
 
 // heed carries out the machine's advice.
@@ -136,11 +137,11 @@ func (p *primary) heed() {
 	if !p.established() {
 		return
 	}
-	if successor := p.machine.Successor(); successor != election.Nobody {
+	if successor := p.machine.Advisor().Successor(); successor != election.Nobody {
 		p.counts.Yields++
 		p.handOver(successor)
-	} else if successor, _ := p.machine.Move(); successor != election.Nobody {
-		p.machine.Chose(successor, false)
+	} else if successor, _ := p.machine.Advisor().Move(); successor != election.Nobody {
+		p.machine.Advisor().Chose(successor, false)
 		p.handOver(successor)
 	}
 }

@@ -93,7 +93,7 @@ func TestASlowReplicaSaysSoAndDoesNotTakeOver(t *testing.T) {
 	eachSlowness(t, func(s *scene, slow handicap, within millis) {
 		s.a.handicap = slow
 		s.run(within)
-		machine, links := s.a.node.machine.Slow()
+		machine, links := s.a.node.machine.Advisor().Slow()
 		require.Equal(s.t, slow.distance+millis(slow.loss) > 0, links)
 		require.NotEqual(s.t, links, machine)
 		s.run(10_000)
@@ -281,7 +281,7 @@ func TestASwitchoverStandsAndIsReturnedTo(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 1)
 		s.b.others = 5
-		s.p.node.machine.Chose(s.b.seat, true)
+		s.p.node.machine.Advisor().Chose(s.b.seat, true)
 		s.leader().handOver(s.b.seat)
 		s.run(minute)
 		s.expectElections(1)
@@ -297,11 +297,11 @@ func TestTheLeadDoesNotReturnToABarredSeat(t *testing.T) {
 	play(t, func(s *scene) {
 		var barred [election.Seats]bool
 		barred[s.p.seat] = true
-		s.a.node.machine.Bar(barred)
+		s.a.node.machine.Advisor().Bar(barred)
 		s.p.restartAfter(s.p.crash, 1000)
 		s.run(minute)
 		s.expectElections(1)
-		s.a.node.machine.Bar([election.Seats]bool{})
+		s.a.node.machine.Advisor().Bar([election.Seats]bool{})
 		s.expectLeader(s.p, 50_000)
 	})
 }

@@ -51,7 +51,7 @@ func TestABurstOnFullMachinesMovesNothing(t *testing.T) {
 func TestNoProbesFollowAPacketThatTurnsUpOrLossOnFullCores(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(1, 2)
-		probing := func() bool { return s.p.node.machine.Lossy() }
+		probing := func() bool { return s.p.node.machine.Advisor().Lossy() }
 		for range 20 {
 			s.p.mislaid = 1
 			require.False(s.t, s.runUntil(s.between(200, 1000), probing))

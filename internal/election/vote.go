@@ -1,9 +1,9 @@
 package election
 
 import (
-	"cmp"
 	"slices"
 
+	"zoneproof/internal/election/preference"
 	"zoneproof/internal/wal"
 )
 
@@ -193,14 +193,14 @@ func (m *Machine) considerCampaign() {
 	for _, rival := range searching[1:] {
 		// Until it has settled, a former leader may claim less WAL than a copy has taken from it.
 		understates := rival.From == m.followed && !rival.is(Settled)
-		if m.compareCandidates(rival, &self, searching) <= 0 {
+		if m.advisor.Compare(rival.asCandidate(searching), self.asCandidate(searching)) <= 0 {
 			continue
 		}
 		electable := quorum(rival, searching) != nil
 		if electable {
 			ahead++
 		}
-		if (electable || understates) && compareStreams(rival, &self) > 0 {
+		if (electable || understates) && preference.CompareStreams(rival.Fitness, self.Fitness) > 0 {
 			least = streamTicks
 			if understates && quorum(&self, without(searching, rival)) == nil {
 				m.electable = 0 // the wait begins once it has settled, since its vote counts only then
@@ -223,7 +223,7 @@ func (m *Machine) considerCampaign() {
 // successorsLead is how many ticks to leave to a named successor that is alive, unless it has shown that it can't win.
 func (m *Machine) successorsLead(searching []*Message) int {
 	for _, seat := range searching {
-		if !seat.For.valid() || seat.For == m.config.Self {
+		if !seat.For.Valid() || seat.For == m.config.Self {
 			continue
 		}
 		if p := &m.peers[seat.For]; p.alive() && (!p.last.wouldVote() || quorum(&p.last, searching) != nil) {
@@ -235,20 +235,4 @@ func (m *Machine) successorsLead(searching []*Message) int {
 
 func without(seats []*Message, absent *Message) []*Message {
 	return slices.DeleteFunc(slices.Clone(seats), func(seat *Message) bool { return seat == absent })
-}
-
-// compareCandidates prefers the named successor, then a seat that can continue the change stream,
-// then a running PostgreSQL, then health, then more WAL, then room on the machine.
-func (m *Machine) compareCandidates(a, b *Message, searching []*Message) int {
-	named := func(candidate *Message) bool {
-		return slices.ContainsFunc(searching, func(seat *Message) bool { return seat.For == candidate.From })
-	}
-	return cmp.Or(
-		compareFlaws(!named(a), !named(b)),
-		compareStreams(a, b),
-		compareFlaws(!a.is(Warm), !b.is(Warm)),
-		compareHealth(a, b),
-		a.Position.Compare(b.Position),
-		m.compareHeirs(a, b),
-	)
 }

@@ -2,8 +2,6 @@ package election
 
 import (
 	"fmt"
-	"strings"
-	"time"
 
 	"zoneproof/internal/wal"
 )
@@ -97,15 +95,4 @@ func (m *Machine) whyNoElection(names [Seats]string, silent []string) string {
 			"start or reconnect %v", silent)
 	}
 	return "waiting for the seat with the most WAL to stand for election"
-}
-
-// Delays says how long a checkout would wait with each seat as the primary.
-func (m *Machine) Delays(names [Seats]string) string {
-	var all []string
-	for seat := range Seat(Seats) {
-		d := m.delayOf(seat)
-		all = append(all, fmt.Sprintf("%s %v for replicas and %v for its machine",
-			names[seat], d.network.Round(time.Millisecond), d.machine.Round(time.Millisecond)))
-	}
-	return strings.Join(all, ", ")
 }

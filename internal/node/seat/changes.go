@@ -51,5 +51,5 @@ func (s *Seat) Restrain(pause time.Duration) {
 
 // SetStreamless implements capture.Seat.
 func (s *Seat) SetStreamless(streamless bool) {
-	s.change(func() { s.machine.SetStreamless(streamless) })
+	s.change(func() { s.machine.Advisor().SetStreamless(streamless) })
 }

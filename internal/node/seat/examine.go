@@ -6,6 +6,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
+	"zoneproof/internal/election/preference"
 	"zoneproof/internal/node/repair"
 	"zoneproof/internal/node/seat/readings"
 	"zoneproof/internal/node/seat/runner"
@@ -20,12 +21,12 @@ func (s *Seat) examine(late time.Duration) {
 	if s.replica != nil {
 		r.Staleness, _ = s.replica.staleness()
 	}
-	s.machine.Examine(r)
-	accused := s.machine.Accused()
+	s.machine.Advisor().Examine(r)
+	accused := s.machine.Advisor().Accused()
 	if s.primary != nil && s.primary.pacer.Excuses(accused) || accused && pulse.Steady() {
-		s.machine.Acquit()
+		s.machine.Advisor().Acquit()
 	}
-	if s.machine.Lossy() && !s.probing {
+	if s.machine.Advisor().Lossy() && !s.probing {
 		s.probing = true
 		listeners := s.heartbeats.listeners
 		go func() {
@@ -42,7 +43,7 @@ func (s *Seat) watchLoad(ctx context.Context) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.rest.resting, s.server
-	}, func(load election.Load) {
+	}, func(load preference.Load) {
 		queued := s.routers.Queued()
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -16,7 +16,7 @@ type plan struct {
 // considerMoving follows a primary's tick. The caller holds mu.
 func (s *Seat) considerMoving() {
 	p := s.primary
-	successor, why := s.machine.Move()
+	successor, why := s.machine.Advisor().Move()
 	if successor == election.Nobody || !p.established || pulse.Steady() {
 		return
 	}

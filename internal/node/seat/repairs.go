@@ -52,8 +52,8 @@ func (r repaired) Peer(seat election.Seat) repair.Peer {
 	}
 }
 
-func (r repaired) SetSick(sick bool)             { r.s.machine.SetSick(sick) }
-func (r repaired) SetUnscrubbed(unscrubbed bool) { r.s.machine.SetUnscrubbed(unscrubbed) }
+func (r repaired) SetSick(sick bool)             { r.s.machine.Advisor().SetSick(sick) }
+func (r repaired) SetUnscrubbed(unscrubbed bool) { r.s.machine.Advisor().SetUnscrubbed(unscrubbed) }
 
 func (r repaired) Mute(muted bool) {
 	if r.s.replica != nil {

@@ -42,7 +42,7 @@ func (s *Seat) publish() {
 		if staleness, known := r.staleness(); known {
 			next.Replica, now.Role, now.Epoch, now.Fresh = r, wire.Replica, r.epoch, staleness <= freshLimit
 			next.Log, now.Vouch = &r.log, uint64(s.output.Mark.Vouch)
-			now.Slow, now.Distant = s.machine.Slow()
+			now.Slow, now.Distant = s.machine.Advisor().Slow()
 		}
 	}
 	if next.Postgres == old.duty.Postgres && next.Primary == old.duty.Primary && next.Replica == old.duty.Replica &&

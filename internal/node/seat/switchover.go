@@ -105,7 +105,7 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 		return err
 	}
 	defer resume()
-	s.step(func(m *election.Machine) { m.Chose(plan.successor, plan.asked) })
+	s.step(func(m *election.Machine) { m.Advisor().Chose(plan.successor, plan.asked) })
 	s.giveWayHeld(p, handoverError{plan.successor, prepared, handoverPatience})
 	return nil
 }
@@ -183,7 +183,7 @@ func (s *Seat) requireReplicas(plan plan) error {
 	if s.conditions.peers[plan.successor].Unscrubbed && !s.health.Unscrubbed() {
 		return fmt.Errorf("%s is still scrubbing its data", s.names[plan.successor])
 	}
-	if s.machine.IsSlow(plan.successor) {
+	if s.machine.Advisor().IsSlow(plan.successor) {
 		return fmt.Errorf("%s is slow, and would only hand the shard back", s.names[plan.successor])
 	}
 	return nil

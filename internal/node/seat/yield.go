@@ -16,7 +16,7 @@ const takeoverPatience = time.Minute
 
 // considerYielding follows a primary's tick. It takes no checkpoint, since all that a slow seat does is slow. The caller holds mu.
 func (s *Seat) considerYielding() {
-	p, successor := s.primary, s.machine.Successor()
+	p, successor := s.primary, s.machine.Advisor().Successor()
 	if successor == election.Nobody && p.serving.Err() == nil && s.feedsNobody() {
 		s.abdicate()
 	}
@@ -31,8 +31,8 @@ func (s *Seat) considerYielding() {
 		return
 	}
 	p.yielding.Do(func() {
-		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Delays(s.names))
-		if s.machine.ShortOfCores() && p.handover.TryLock() { // or else a planned failover is draining in vain
+		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Advisor().Delays(s.names))
+		if s.machine.Advisor().ShortOfCores() && p.handover.TryLock() { // or else a planned failover is draining in vain
 			go s.yieldDrained(p, handover)
 		} else {
 			p.giveWay(handover)

@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/clocks"
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/election"
+	"zoneproof/internal/election/preference"
 	"zoneproof/internal/link"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/pulse"
@@ -32,7 +33,7 @@ const (
 	keptTrips = time.Second / election.TickInterval
 )
 
-// Instruments take the machine's election.Readings. Their owner guards all but Disk.
+// Instruments take the machine's preference.Readings. Their owner guards all but Disk.
 type Instruments struct {
 	Disk FlushTimer
 
@@ -43,13 +44,13 @@ type Instruments struct {
 	postgresSkew time.Duration
 	skews        [election.Seats]time.Duration
 	clocks       [election.Seats]peerClock
-	load         election.Load
+	load         preference.Load
 	queued       int
 }
 
 // Read returns what they know of a tick.
-func (in *Instruments) Read(self election.Seat) election.Readings {
-	r := election.Readings{Flush: in.Disk.reading(time.Now()), Load: in.load, Queued: in.queued}
+func (in *Instruments) Read(self election.Seat) preference.Readings {
+	r := preference.Readings{Flush: in.Disk.reading(time.Now()), Load: in.load, Queued: in.queued}
 	for _, peer := range self.Peers() {
 		r.Links[peer].RoundTrip, r.Links[peer].Skew = in.roundTrips[peer][0], clocks.Tolerances(in.skews[peer])
 		for i := range connections {
@@ -69,7 +70,7 @@ func (in *Instruments) PostgresSkew() time.Duration { return in.postgresSkew }
 func (in *Instruments) NotePostgresSkew(skew time.Duration) { in.postgresSkew = skew }
 
 // NoteLoad takes what WatchLoad has found, and how many transactions wait to begin.
-func (in *Instruments) NoteLoad(load election.Load, queued int) {
+func (in *Instruments) NoteLoad(load preference.Load, queued int) {
 	in.load, in.queued = load, queued
 }
 
@@ -108,7 +109,7 @@ func Probe(conns [election.Seats]*link.Conn) {
 
 // WatchLoad follows the machine's load, and the part in it of this process and its PostgreSQL, which is nil
 // while none accepts connections. A resting shard has none to move, and looks rarely.
-func WatchLoad(ctx context.Context, seat func() (resting bool, _ *postgres.Server), found func(election.Load)) {
+func WatchLoad(ctx context.Context, seat func() (resting bool, _ *postgres.Server), found func(preference.Load)) {
 	const restingRounds = 10
 	var account cpu.Account
 	for round, ticks := 0, pulse.NewTicker(ctx, loadInterval).C; chans.Await(ctx, ticks); round++ {
@@ -121,7 +122,7 @@ func WatchLoad(ctx context.Context, seat func() (resting bool, _ *postgres.Serve
 			pids = append(pids, server.Processes()...)
 		}
 		usage := account.Since(pids)
-		found(election.Load{Cores: float32(usage.Cores), Busy: float32(usage.Busy), Own: float32(usage.Own), Stolen: float32(usage.Stolen)})
+		found(preference.Load{Cores: float32(usage.Cores), Busy: float32(usage.Busy), Own: float32(usage.Own), Stolen: float32(usage.Stolen)})
 	}
 }
 
@@ -142,7 +143,7 @@ type packets struct {
 	sent, lost uint32
 }
 
-func (p *packets) addTo(r *election.LinkReadings) {
+func (p *packets) addTo(r *preference.LinkReadings) {
 	if p.conn == nil {
 		return
 	}

@@ -1,12 +1,14 @@
-package election
+package preference
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
 // This file is the one measure of a seat: how long a checkout would wait, beyond
-// its own work, if that seat led. Safety depends on none of it.
+// its own work, if that seat led.
 
 const (
 	// A checkout waits for the network and for a core once for each of its
@@ -33,7 +35,7 @@ const (
 type Readings struct {
 	// Elapsed is the tick's length, which is greater in a rest.
 	Elapsed time.Duration
-	Links   [Seats]LinkReadings
+	Links   [seats]LinkReadings
 	// Flush is how long the disk now takes over WAL.
 	Flush time.Duration
 	// Late is how long the node waited to run, once its tick was due.
@@ -89,11 +91,11 @@ func (l Load) toward(now Load) Load {
 	return Load{Cores: now.Cores, Busy: smooth(l.Busy, now.Busy), Own: smooth(l.Own, now.Own), Stolen: smooth(l.Stolen, now.Stolen)}
 }
 
-// Fitness is a seat's account of how well it could lead. One of release 0.1.0
+// Fitness is a seat's account of how well it could lead. One that has just started
 // gives none, and so is neither left nor chosen for its speed.
 type Fitness struct {
 	// Links are round trips, with the cost of lost packets. Zero is unknown.
-	Links [Seats]time.Duration `cbor:"1,keyasint,omitzero"`
+	Links [seats]time.Duration `cbor:"1,keyasint,omitzero"`
 	Flush time.Duration        `cbor:"2,keyasint,omitempty"`
 	Late  time.Duration        `cbor:"3,keyasint,omitempty"`
 	Load  Load                 `cbor:"4,keyasint,omitzero"`
@@ -120,14 +122,17 @@ type Fitness struct {
 	Unscrubbed bool `cbor:"20,keyasint,omitempty"`
 }
 
-func (f *Fitness) known() bool { return f.Links != [Seats]time.Duration{} }
+func (f Fitness) known() bool { return f.Links != [seats]time.Duration{} }
+
+// Reaches says that the seat has measured its link to a peer, and still hears that peer.
+func (f Fitness) Reaches(peer Seat) bool { return f.Links[peer] != 0 && f.Links[peer] != unreachable }
 
 // ownWait is the part of a seat's delay that may not show until it leads.
-func (f *Fitness) ownWait() time.Duration { return f.Flush + statements*f.Late }
+func (f Fitness) ownWait() time.Duration { return f.Flush + statements*f.Late }
 
 // gauges smooth a seat's readings.
 type gauges struct {
-	links [Seats]linkGauge
+	links [seats]linkGauge
 	late  window
 }
 
@@ -174,79 +179,73 @@ func (w *window) mean() (mean time.Duration) {
 
 // Examine takes the driver's readings. Call it for every tick of the clock, even
 // one that doesn't count as a Tick.
-func (m *Machine) Examine(r Readings) {
-	f := Fitness{Flush: r.Flush, Load: r.Load, Usual: m.fitness.Usual.toward(r.Load), Record: m.verdict.record, Sick: m.fitness.Sick}
-	f.Streamless, f.Astray, f.Unscrubbed = m.fitness.Streamless, m.isAstray(&r), m.unscrubbed
-	f.Yields = m.verdict.recentYields()
-	m.gauges.late.add(r.Late)
-	f.Late = m.gauges.late.median()
-	for _, seat := range m.config.Self.Peers() {
-		g := &m.gauges.links[seat]
+func (a *Advisor) Examine(r Readings) {
+	f := Fitness{Flush: r.Flush, Load: r.Load, Usual: a.fitness.Usual.toward(r.Load), Record: a.verdict.record, Sick: a.fitness.Sick}
+	f.Streamless, f.Astray, f.Unscrubbed = a.fitness.Streamless, a.isAstray(&r), a.unscrubbed
+	f.Yields = a.verdict.recentYields()
+	a.gauges.late.add(r.Late)
+	f.Late = a.gauges.late.median()
+	for _, seat := range a.self.Peers() {
+		g := &a.gauges.links[seat]
 		g.add(r.Links[seat])
 		// Distance adds to every round trip, and a queue for the CPU only to some.
-		if least := g.roundTrips.least(); !m.peers[seat].alive() {
+		if least := g.roundTrips.least(); !a.election.Peer(seat).Alive {
 			f.Links[seat] = unreachable
 		} else if least > 0 {
 			f.Links[seat] = least + g.losses.median()
 			f.Lossy = f.Lossy || g.losses.mean() > doubtfulLoss
 		}
 	}
-	f.Behind = m.phase == Following && r.Staleness > freshEnough+f.Links[m.subject]
-	if m.phase != Leading && m.phase != Following {
+	self := a.election.Self()
+	f.Behind = self.Following && r.Staleness > freshEnough+f.Links[self.Leader]
+	if !self.Leading && !self.Following {
 		// Candidates rank each other by their fitness, so it holds still for an election.
-		m.settlement.homesick, m.settlement.cramped, m.settlement.astray = 0, 0, 0
-		m.Acquit()
+		a.settlement.homesick, a.settlement.cramped, a.settlement.astray = 0, 0, 0
+		a.Acquit()
 		return
 	}
-	m.fitness = f
-	m.weigh(r.Elapsed)
-	m.noteQueue(&r)
-	m.settle(r.Elapsed)
+	a.fitness = f
+	a.weigh(r.Elapsed)
+	a.noteQueue(&r)
+	a.settle(r.Elapsed)
 }
 
 // SetSick says whether the seat can't serve properly, as with a full disk.
-func (m *Machine) SetSick(sick bool) { m.fitness.Sick = sick }
+func (a *Advisor) SetSick(sick bool) { a.fitness.Sick = sick }
 
 // SetUnscrubbed says whether the data has yet to pass a scrub. One that ends during an election counts only afterwards.
-func (m *Machine) SetUnscrubbed(unscrubbed bool) {
-	m.unscrubbed, m.fitness.Unscrubbed = unscrubbed, m.fitness.Unscrubbed || unscrubbed
+func (a *Advisor) SetUnscrubbed(unscrubbed bool) {
+	a.unscrubbed, a.fitness.Unscrubbed = unscrubbed, a.fitness.Unscrubbed || unscrubbed
 }
 
-// SetStreamless says whether the seat's slot fails to reach back to its change log. The machine
+// SetStreamless says whether the seat's slot fails to reach back to its change log. The Advisor
 // knows by itself that new data has no slot.
-func (m *Machine) SetStreamless(streamless bool) {
-	m.fitness.Streamless = streamless || m.task.rebuilds()
+func (a *Advisor) SetStreamless(streamless bool) {
+	a.fitness.Streamless = streamless || a.election.Self().Rebuilding
 }
 
 // isAstray blames this seat's clock only once both peers differ from it, and until one of them clearly agrees.
-func (m *Machine) isAstray(r *Readings) bool {
+func (a *Advisor) isAstray(r *Readings) bool {
 	far := 0
-	for _, seat := range m.config.Self.Peers() {
+	for _, seat := range a.self.Peers() {
 		switch skew := r.Links[seat].Skew; {
-		case !m.peers[seat].alive():
+		case !a.election.Peer(seat).Alive:
 		case skew < 0.5:
 			return false
 		case skew > 1:
 			far++
 		}
 	}
-	return far == Seats-1 || m.fitness.Astray
+	return far == seats-1 || a.fitness.Astray
 }
 
 // Lossy says that the driver should send many more packets to both peers. A full machine sends none, since they would add to its losses.
-func (m *Machine) Lossy() bool {
-	if m.fitness.Load.isFull() {
+func (a *Advisor) Lossy() bool {
+	if a.fitness.Load.isFull() {
 		return false
 	}
-	peers := m.config.Self.Peers()
-	return m.fitness.Lossy || slices.ContainsFunc(peers[:], func(seat Seat) bool { return m.peers[seat].alive() && m.fitnessOf(seat).Lossy })
-}
-
-func (m *Machine) fitnessOf(seat Seat) *Fitness {
-	if seat == m.config.Self {
-		return &m.fitness
-	}
-	return &m.peers[seat].last.Fitness
+	peers := a.self.Peers()
+	return a.fitness.Lossy || slices.ContainsFunc(peers[:], func(seat Seat) bool { return a.election.Peer(seat).Alive && a.fitnessOf(seat).Lossy })
 }
 
 // delay is how long a checkout would wait with one seat as the primary.
@@ -256,19 +255,30 @@ func (d delay) total() time.Duration { return d.network + d.machine }
 
 // delayOf takes this seat's own use of the CPU along. So a shard that fills a
 // machine by itself finds every other as full.
-func (m *Machine) delayOf(seat Seat) delay {
-	f := m.fitnessOf(seat)
+func (a *Advisor) delayOf(seat Seat) delay {
+	f := a.fitnessOf(seat)
 	// A commit needs only the better replica.
 	roundTrip, flush := unreachable, unreachable
 	for _, peer := range seat.Peers() {
-		other := m.fitnessOf(peer)
+		other := a.fitnessOf(peer)
 		if link := max(f.Links[peer], other.Links[seat]); statements*link+other.Flush < statements*roundTrip+flush {
 			roundTrip, flush = link, other.Flush
 		}
 	}
-	return delay{network: statements*roundTrip + flush, machine: f.ownWait() + m.queueOf(seat)}
+	return delay{network: statements*roundTrip + flush, machine: f.ownWait() + a.queueOf(seat)}
 }
 
-func (m *Machine) queueOf(seat Seat) time.Duration {
-	return time.Duration(float64(coreTime) / (1 - min(m.fitnessOf(seat).Load.share(m.fitness.Load.Own), fullMachine)))
+func (a *Advisor) queueOf(seat Seat) time.Duration {
+	return time.Duration(float64(coreTime) / (1 - min(a.fitnessOf(seat).Load.share(a.fitness.Load.Own), fullMachine)))
+}
+
+// Delays says how long a checkout would wait with each seat as the primary.
+func (a *Advisor) Delays(names [seats]string) string {
+	var all []string
+	for seat := range Seat(seats) {
+		d := a.delayOf(seat)
+		all = append(all, fmt.Sprintf("%s %v for replicas and %v for its machine",
+			names[seat], d.network.Round(time.Millisecond), d.machine.Round(time.Millisecond)))
+	}
+	return strings.Join(all, ", ")
 }

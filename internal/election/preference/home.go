@@ -1,4 +1,4 @@
-package election
+package preference
 
 import "time"
 
@@ -15,7 +15,7 @@ const (
 	unscrubbedAfter = 10 * time.Second
 	// For this long, load doesn't overrule an operator or the control plane, and
 	// each of the seats' own moves doubles the wait before the next.
-	homeMemory = 15 * time.Minute
+	homeMemory, maxDoublings = 15 * time.Minute, 4
 
 	// A machine is left once it is busierBy times as busy as the other seats', and
 	// over worthBalancing. A move stalls the shard, which only a want of cores is worth.
@@ -41,9 +41,9 @@ type settlement struct {
 	home Home
 	age  time.Duration // of that choice
 	// barred seats are given no lead by this file.
-	barred [Seats]bool
+	barred [seats]bool
 	// back is how long each peer has been in touch, and not slow.
-	back [Seats]time.Duration
+	back [seats]time.Duration
 	// How long the leader has had cause to go home, to leave its machine, and to leave its clock.
 	homesick, cramped, astray time.Duration
 	// unscrubbed is how long it has led with such data.
@@ -51,7 +51,7 @@ type settlement struct {
 }
 
 func (s *settlement) learn(home Home) {
-	if home.Seat.valid() && (home.Choice > s.home.Choice || (home.Choice == s.home.Choice && home.Seat > s.home.Seat)) {
+	if home.Seat.Valid() && (home.Choice > s.home.Choice || (home.Choice == s.home.Choice && home.Seat > s.home.Seat)) {
 		s.home, s.age = home, 0
 	}
 }
@@ -63,51 +63,60 @@ func (s *settlement) recentMoves() int {
 	return s.home.Moves
 }
 
-func (m *Machine) home() Seat {
-	if home := m.settlement.home; home.Choice > 0 {
+// Home is what the seat should tell its peers.
+func (a *Advisor) Home() Home { return a.settlement.home }
+
+// LearnHome takes what a peer has told.
+func (a *Advisor) LearnHome(home Home) { a.settlement.learn(home) }
+
+func (a *Advisor) homeSeat() Seat {
+	if home := a.settlement.home; home.Choice > 0 {
 		return home.Seat
 	}
-	return m.config.Order[0]
+	return a.order[0]
 }
 
 // Bar names the seats that must not be given the lead without need, such as drained ones.
-func (m *Machine) Bar(barred [Seats]bool) { m.settlement.barred = barred }
+func (a *Advisor) Bar(barred [seats]bool) { a.settlement.barred = barred }
+
+// Barred says that a seat is one of those.
+func (a *Advisor) Barred(seat Seat) bool { return a.settlement.barred[seat] }
 
 // Chose says that a planned failover to the successor is about to happen. One that
 // was asked for makes that seat the shard's home.
-func (m *Machine) Chose(successor Seat, asked bool) {
-	s := &m.settlement
+func (a *Advisor) Chose(successor Seat, asked bool) {
+	s := &a.settlement
 	next := Home{Seat: successor, Choice: s.home.Choice + 1}
 	if !asked {
 		next.Moves = s.recentMoves() + 1
-		if m.home() != m.config.Self {
-			next.Seat = m.home() // a shard that a fault has displaced keeps it
+		if a.homeSeat() != a.self {
+			next.Seat = a.homeSeat() // a shard that a fault has displaced keeps it
 		}
 	}
 	s.learn(next)
 }
 
 // settle follows each reading.
-func (m *Machine) settle(elapsed time.Duration) {
-	s := &m.settlement
+func (a *Advisor) settle(elapsed time.Duration) {
+	s := &a.settlement
 	s.age += elapsed
-	for _, seat := range m.config.Self.Peers() {
-		if s.back[seat] += elapsed; !m.peers[seat].alive() || m.fitnessOf(seat).Slow {
+	for _, seat := range a.self.Peers() {
+		if s.back[seat] += elapsed; !a.election.Peer(seat).Alive || a.fitnessOf(seat).Slow {
 			s.back[seat] = 0
 		}
 	}
-	if s.homesick += elapsed; !m.mayGoHome() {
+	if s.homesick += elapsed; !a.mayGoHome() {
 		s.homesick = 0
 	}
 	s.astray += elapsed
-	if m.phase != Leading || !m.fitness.Astray {
+	if !a.leads() || !a.fitness.Astray {
 		s.astray = 0
 	}
 	s.unscrubbed += elapsed
-	if m.phase != Leading || !m.unscrubbed {
+	if !a.leads() || !a.unscrubbed {
 		s.unscrubbed = 0
 	}
-	if m.roomierSeat() == Nobody {
+	if a.roomierSeat() == nobody {
 		elapsed *= -2
 	}
 	s.cramped = max(s.cramped+elapsed, 0)
@@ -115,79 +124,78 @@ func (m *Machine) settle(elapsed time.Duration) {
 
 // Move returns the seat to which the leader should now make a planned failover, or
 // Nobody. If that is postponed, the wait starts afresh.
-func (m *Machine) Move() (to Seat, why string) {
-	s := &m.settlement
+func (a *Advisor) Move() (to Seat, why string) {
+	s := &a.settlement
 	due := func(waited, least time.Duration) bool {
-		return waited >= least<<min(s.recentMoves(), maxDoublings)+m.turn()
+		return waited >= least<<min(s.recentMoves(), maxDoublings)+a.turn()
 	}
 	switch {
-	case due(s.unscrubbed, unscrubbedAfter) && m.bestFollower(m.welcomes) != Nobody:
-		to, why = m.bestFollower(m.welcomes), "its data has yet to pass a scrub"
-	case due(s.astray, astrayAfter) && m.comparable():
-		to = m.bestFollower(func(seat Seat) bool { return m.welcomes(seat) && m.fitnessOf(seat).Record == 0 })
+	case due(s.unscrubbed, unscrubbedAfter) && a.bestFollower(a.welcomes) != nobody:
+		to, why = a.bestFollower(a.welcomes), "its data has yet to pass a scrub"
+	case due(s.astray, astrayAfter) && a.comparable():
+		to = a.bestFollower(func(seat Seat) bool { return a.welcomes(seat) && a.fitnessOf(seat).Record == 0 })
 		why = "its clock is far from both peers'"
-	case due(s.homesick, returnAfter) && m.mayGoHome() && m.fitnessOf(m.home()).Record == 0:
-		to, why = m.home(), "the shard's home is well again"
+	case due(s.homesick, returnAfter) && a.mayGoHome() && a.fitnessOf(a.homeSeat()).Record == 0:
+		to, why = a.homeSeat(), "the shard's home is well again"
 	case due(s.cramped-returnAfter, balanceAfter): // by then, shards that were only sheltered here have left
-		to, why = m.roomierSeat(), "its machine is much busier than that seat's"
+		to, why = a.roomierSeat(), "its machine is much busier than that seat's"
 	default:
-		return Nobody, ""
+		return nobody, ""
 	}
 	// The usual load is slow to show a machine that has just filled up.
-	if to == Nobody || m.fitnessOf(to).Load.share(0) > max(mostWelcome, m.fitness.Load.share(0)+loadBand) {
-		return Nobody, ""
+	if to == nobody || a.fitnessOf(to).Load.share(0) > max(mostWelcome, a.fitness.Load.share(0)+loadBand) {
+		return nobody, ""
 	}
 	s.homesick, s.cramped, s.astray, s.unscrubbed = 0, 0, 0, 0
 	return to, why
 }
 
 // turn is this seat's place in the stagger.
-func (m *Machine) turn() time.Duration {
-	const golden = 0x9e3779b97f4a7c15 // spreads the epochs over it
-	return time.Duration((m.config.Run + uint64(m.state.Epoch)*golden) % uint64(stagger))
+func (a *Advisor) turn() time.Duration {
+	return time.Duration(a.election.Self().Lot % uint64(stagger))
 }
 
 // welcomes says that a follower is well, and may be given the lead.
-func (m *Machine) welcomes(seat Seat) bool {
-	f := m.fitnessOf(seat)
-	return m.phase == Leading && m.canTakeOver(seat) && f.known() && !f.Slow && !f.Astray && !f.Streamless && !f.Unscrubbed && !m.settlement.barred[seat]
+func (a *Advisor) welcomes(seat Seat) bool {
+	f := a.fitnessOf(seat)
+	return a.leads() && a.canTakeOver(seat) && f.known() && !f.Slow && !f.Astray && !f.Streamless && !f.Unscrubbed && !a.settlement.barred[seat]
 }
 
 // loadWith is how busy a follower's machine would be with the lead.
-func (m *Machine) loadWith(seat Seat) float64 {
-	theirs := m.fitnessOf(seat).Usual
-	return theirs.share(theirs.Own + kernelsPart*(m.fitness.Usual.Own-theirs.Own))
+func (a *Advisor) loadWith(seat Seat) float64 {
+	theirs := a.fitnessOf(seat).Usual
+	return theirs.share(theirs.Own + kernelsPart*(a.fitness.Usual.Own-theirs.Own))
 }
 
-func (m *Machine) mayGoHome() bool {
-	home := m.home()
-	return home != m.config.Self && m.comparable() && m.welcomes(home) &&
-		m.loadWith(home) < max(mostWelcome, m.fitness.Usual.share(0)+loadBand)
+func (a *Advisor) mayGoHome() bool {
+	home := a.homeSeat()
+	return home != a.self && a.comparable() && a.welcomes(home) &&
+		a.loadWith(home) < max(mostWelcome, a.fitness.Usual.share(0)+loadBand)
 }
 
 // roomierSeat returns a follower whose machine, with this shard's load, would be
 // less busy than this one is now. So a shard that is hot by itself stays put.
-func (m *Machine) roomierSeat() Seat {
-	s, own := &m.settlement, m.fitness.Usual
-	if m.phase != Leading || !m.comparable() || (s.home.Choice > 0 && s.home.Moves == 0 && s.age < homeMemory) {
-		return Nobody
+func (a *Advisor) roomierSeat() Seat {
+	s, own := &a.settlement, a.fitness.Usual
+	if !a.leads() || !a.comparable() || (s.home.Choice > 0 && s.home.Moves == 0 && s.age < homeMemory) {
+		return nobody
 	}
-	here, best, others := own.share(0), Nobody, 0.0
-	for _, seat := range m.config.Self.Peers() {
+	here, best, others := own.share(0), nobody, 0.0
+	for _, seat := range a.self.Peers() {
 		// When a seat has just returned, its machine is idle and the others busy only
 		// until its zone's shards have gone home.
 		if s.back[seat] < returnAfter+stagger {
-			return Nobody
+			return nobody
 		}
-		theirs := m.fitnessOf(seat).Usual
+		theirs := a.fitnessOf(seat).Usual
 		others += theirs.share(0) / 2
-		if m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
-			m.loadWith(seat) < min(here-leastGain, mostWelcome) && (best == Nobody || m.loadWith(seat) < m.loadWith(best)) {
+		if a.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
+			a.loadWith(seat) < min(here-leastGain, mostWelcome) && (best == nobody || a.loadWith(seat) < a.loadWith(best)) {
 			best = seat
 		}
 	}
 	if here < max(worthBalancing, busierBy*others) {
-		return Nobody
+		return nobody
 	}
 	return best
 }

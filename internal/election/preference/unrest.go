@@ -1,4 +1,4 @@
-package election
+package preference
 
 import "time"
 
@@ -17,27 +17,27 @@ func (v *verdict) recentYields() int {
 }
 
 // patience is how long a convicted leader waits before it yields to a seat, in case a failover has caused its slowness.
-func (m *Machine) patience(successor Seat) time.Duration {
-	full := func(seat Seat) bool { return m.fitnessOf(seat).Load.isFull() }
-	if m.verdict.distant && !m.verdict.strained {
+func (a *Advisor) patience(successor Seat) time.Duration {
+	full := func(seat Seat) bool { return a.fitnessOf(seat).Load.isFull() }
+	if a.verdict.distant && !a.verdict.strained {
 		return 0 // no failover makes a machine with idle cores distant
 	}
 	doubts := 0
-	for _, seat := range m.config.Self.Peers() {
-		doubts += m.yieldsOf(seat)
+	for _, seat := range a.self.Peers() {
+		doubts += a.yieldsOf(seat)
 	}
-	if full(m.config.Self) && full(successor) {
+	if full(a.self) && full(successor) {
 		doubts++
 	}
 	if doubts == 0 {
 		return 0
 	}
-	return m.staggered(backlogTime, doubts-1)
+	return a.staggered(backlogTime, doubts-1)
 }
 
-func (m *Machine) yieldsOf(seat Seat) int { return min(max(m.fitnessOf(seat).Yields, 0), maxStrikes) }
+func (a *Advisor) yieldsOf(seat Seat) int { return min(max(a.fitnessOf(seat).Yields, 0), maxStrikes) }
 
 // staggered lengthens a wait, so that each of a machine's shards sees what the last one's move has done.
-func (m *Machine) staggered(wait time.Duration, doublings int) time.Duration {
-	return (wait + m.turn()/4) << min(doublings, maxStrikes)
+func (a *Advisor) staggered(wait time.Duration, doublings int) time.Duration {
+	return (wait + a.turn()/4) << min(doublings, maxStrikes)
 }

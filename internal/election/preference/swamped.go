@@ -1,4 +1,4 @@
-package election
+package preference
 
 import "time"
 
@@ -17,24 +17,24 @@ const (
 )
 
 // relief returns the only follower, if this leader is short of cores and that one is not.
-func (m *Machine) relief() Seat {
-	if m.phase != Leading || m.comparable() || m.fitness.Usual.strain() <= mostWelcome {
-		return Nobody
+func (a *Advisor) relief() Seat {
+	if !a.leads() || a.comparable() || a.fitness.Usual.strain() <= mostWelcome {
+		return nobody
 	}
-	return m.bestFollower(func(seat Seat) bool {
-		f := m.fitnessOf(seat)
-		return f.known() && !f.Streamless && !f.Unscrubbed && m.loadWith(seat) < min(m.fitness.Usual.share(0)-roomierBy, mostBearable)
+	return a.bestFollower(func(seat Seat) bool {
+		f := a.fitnessOf(seat)
+		return f.known() && !f.Streamless && !f.Unscrubbed && a.loadWith(seat) < min(a.fitness.Usual.share(0)-roomierBy, mostBearable)
 	})
 }
 
 // noteQueue follows each reading.
-func (m *Machine) noteQueue(r *Readings) {
+func (a *Advisor) noteQueue(r *Readings) {
 	const reliefFactor = 2
-	v := &m.verdict
+	v := &a.verdict
 	switch {
-	case m.phase != Leading:
+	case !a.leads():
 		v.swamped = 0
-	case r.Queued >= longQueue && m.relief() != Nobody:
+	case r.Queued >= longQueue && a.relief() != nobody:
 		v.swamped += r.Elapsed * time.Duration(min(max(r.Queued, grossQueue), mostHaste*grossQueue)) / grossQueue
 	default:
 		v.swamped = max(v.swamped-reliefFactor*r.Elapsed, 0)
@@ -42,12 +42,12 @@ func (m *Machine) noteQueue(r *Readings) {
 }
 
 // reliever returns the seat to which a swamped leader should yield now, or Nobody.
-func (m *Machine) reliever() Seat {
-	if m.verdict.swamped < swampedAfter {
-		return Nobody
+func (a *Advisor) reliever() Seat {
+	if a.verdict.swamped < swampedAfter {
+		return nobody
 	}
-	if seat := m.relief(); seat != Nobody && m.verdict.swamped >= m.staggered(swampedAfter, m.yieldsOf(seat)) {
+	if seat := a.relief(); seat != nobody && a.verdict.swamped >= a.staggered(swampedAfter, a.yieldsOf(seat)) {
 		return seat
 	}
-	return Nobody
+	return nobody
 }
