@@ -37,10 +37,9 @@ func (m *Machine) startOver() {
 	m.config.Run++
 	for seat := range m.peers {
 		p := &m.peers[seat]
-		p.heard, p.sound, p.waived = false, false, false
-		p.deed = nil
+		p.heard, p.sound = false, false
 	}
-	m.pledging.offer, m.pledging.redeemed = nil, false
+	m.pledges.startOver(m.config.Run)
 }
 
 // Doubt says that the data may be ahead of its log, and so must not follow or rewind in place.
@@ -52,14 +51,6 @@ func (m *Machine) Doubt() { m.needsCopy = true }
 func (m *Machine) isAnswer(message *Message) bool {
 	self := m.config.Self
 	return message.Echo[self].Run == m.config.Run && message.Incarnations[self] == m.incarnation
-}
-
-// informed says that both peers have spoken since this seat started, so that
-// highest covers any epoch in which it voted before, and that neither has a deed
-// which it may have forgotten. A redeemed pledge does as well.
-func (m *Machine) informed() bool {
-	peers := m.config.Self.Peers()
-	return m.peers[peers[0]].waived && m.peers[peers[1]].waived || m.pledging.redeemed
 }
 
 // mayBothHaveForgotten says that this seat has neither its data nor a mark, and that a peer has lost data too. The two
@@ -85,7 +76,7 @@ func (m *Machine) keepForgottenEpoch() bool {
 // callElection keeps a seat that was vouched for from confirming a leader which the silent peer may know to be
 // deposed. That would lose a later epoch with no election, and only a winner allows for such a loss.
 func (m *Machine) callElection() bool {
-	if m.owesVote = m.owesVote && !m.informed(); !m.owesVote {
+	if m.owesVote = m.owesVote && !m.pledges.informed(); !m.owesVote {
 		return false
 	}
 	m.endEpoch()
@@ -102,13 +93,13 @@ func (m *Machine) endEpoch() {
 // mayVoteUnproven lets an unproven seat back a candidate. Such a vote counts
 // only together with the third seat's, which is cast once at most.
 func (m *Machine) mayVoteUnproven(candidate Seat) bool {
-	return m.informed() && m.peers[candidate].last.Epoch == m.highest
+	return m.pledges.informed() && m.peers[candidate].last.Epoch == m.highest
 }
 
 // prove makes the seat proven once it has won an election with all three seats or its holder,
 // or has caught up with a leader of the highest epoch that its peers know.
 func (m *Machine) prove() {
-	if m.phase == Following && m.informed() && m.state.Epoch == m.highest && m.target.Epoch != m.highest {
+	if m.phase == Following && m.pledges.informed() && m.state.Epoch == m.highest && m.target.Epoch != m.highest {
 		// The leader's position covers all that it ever sent to this seat.
 		leader := &m.peers[m.subject].last
 		if m.isAnswer(leader) && leader.Position.Epoch == m.highest {
@@ -156,7 +147,7 @@ func (m *Machine) mayLoseEpochs() bool {
 	if m.proven {
 		return m.overruled && m.phase != Leading
 	}
-	return !m.informed() || m.phase != Following
+	return !m.pledges.informed() || m.phase != Following
 }
 
 // PassLostEpochs comes just before Vouch, with an epoch that has had a primary. Two seats saved that. So if neither this
@@ -186,8 +177,8 @@ func (m *Machine) HasLost(durable wal.Position) bool {
 // AwaitsVouch says that only a silent peer could prove this disk.
 func (m *Machine) AwaitsVouch() bool {
 	peers := m.config.Self.Peers()
-	proving := m.provesItself() || m.pledging.withdrawing ||
-		m.informed() && (m.phase != Searching || !slices.ContainsFunc(peers[:], m.Suspects))
+	proving := m.provesItself() || m.pledges.withdrawing ||
+		m.pledges.informed() && (m.phase != Searching || !slices.ContainsFunc(peers[:], m.Suspects))
 	return m.measured && !m.proven && !m.state.Retired && (!proving || m.state.Ancestry.refuted())
 }
 

@@ -39,28 +39,31 @@ func (p *Pledges) same(other *Pledges) bool {
 
 // hold takes, keeps or drops a peer's deed. An offer counts only if it was sent after
 // the last message that had none, so that a late one can't undo a waiver.
-func (m *Machine) hold(message *Message) {
-	self, p := m.config.Self, &m.peers[message.From]
-	if !message.Pledges.Keep[self] {
-		p.deed = nil
+func (p *pledges) hold(message *Message, mayHold bool) {
+	peer := &p.peers[message.From]
+	if !message.Pledges.Keep[p.self] {
+		peer.deed = nil
 	}
 	offer := message.Pledges.Offer
-	if offer == nil || offer.Pledge.Holder != self {
-		p.unoffered = m.sent.Stamp.Sequence
+	if offer == nil || offer.Pledge.Holder != p.self {
+		peer.unoffered = p.sent
 		return
 	}
-	fresh := m.isAnswer(message) && message.Echo[self].Sequence > p.unoffered
-	if fresh && m.proven && m.position.Epoch >= message.Epoch && m.saved.Incarnations == message.Incarnations {
-		p.deed = offer
+	if mayHold && peer.answered && message.Echo[p.self].Sequence > peer.unoffered {
+		peer.deed = offer
 	}
 }
 
-func (m *Machine) viewPledges() Pledges {
-	view := Pledges{Offer: m.pledging.offer}
-	for _, seat := range m.config.Self.Peers() {
-		view.Invites = view.Invites || m.proven && m.isAbsent(seat)
-		view.Keep[seat], view.Holds[seat] = m.wantsKept(seat), m.peers[seat].deed
-		view.RedeemedBy[seat] = m.pledging.redeemed && m.state.Pledge.Holder == seat
+// view is for the seat's next message. One that is unproven, and has not heard both peers, may have forgotten a deed.
+func (p *pledges) view(proven, heardBoth bool) Pledges {
+	view := Pledges{Offer: p.offer}
+	for _, seat := range p.self.Peers() {
+		view.Invites = view.Invites || proven && p.isAbsent(seat)
+		view.Keep[seat], view.Holds[seat] = !proven && !heardBoth, p.peers[seat].deed
+		if p.pledge.binds() && p.pledge.Holder == seat {
+			view.Keep[seat] = !p.withdrawing
+		}
+		view.RedeemedBy[seat] = p.redeemed && p.pledge.Holder == seat
 	}
 	return view
 }

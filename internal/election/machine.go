@@ -58,11 +58,6 @@ type peer struct {
 	sound   bool // it has answered while it was not Lost
 	silence int
 	deaf    int
-
-	absence   int    // as silence, but a shunned message ends it too
-	waived    bool   // see noteWaiver
-	deed      *Deed  // of its pledge to this seat
-	unoffered uint64 // what this seat had sent when a message last came with no offer
 }
 
 func (p *peer) alive() bool { return p.silence < suspectTicks && p.deaf < deafTicks }
@@ -105,7 +100,7 @@ type Machine struct {
 	owesVote  bool         // a vouch has stood in for its proof, and it has been in no election since
 	target    wal.Position // reaching it proves this disk; zero until a leader sets it
 
-	pledging   pledging
+	pledges    pledges
 	stumbling  stumbling
 	inspecting bool
 	advisor    *preference.Advisor
@@ -121,6 +116,7 @@ func New(config Config) *Machine {
 		m.state = State{Epoch: wal.FoundingEpoch, Lost: !config.Chartered, Incarnations: config.Incarnations}
 		m.state.Ancestry = cmp.Or(config.State.Ancestry, Ancestry{Eras: Eras{foundingEra}})
 	}
+	m.pledges = pledges{self: config.Self, run: config.Run, pledge: &m.state.Pledge}
 	m.advisor = preference.New(config.Self, config.Order, advisorsView{m})
 	m.advisor.SetStreamless(m.state.Lost)
 	m.incarnation, m.highest = m.state.Incarnations[config.Self], m.state.Epoch
@@ -134,7 +130,7 @@ func (m *Machine) Output() Output {
 	if m.saved.Pledge.binds() && m.state.Pledge == m.saved.Pledge {
 		mark.Pledge = m.saved.Pledge.ID
 	}
-	return Output{Proven: m.proven, Mark: mark, State: m.state, Task: m.task, Inquiry: m.pledging.inquiry}
+	return Output{Proven: m.proven, Mark: mark, State: m.state, Task: m.task, Inquiry: m.pledges.inquiry}
 }
 
 // claim is the position that this seat answers for (rule 9).
@@ -145,8 +141,8 @@ func (m *Machine) Tick() {
 	for _, seat := range m.config.Self.Peers() {
 		m.peers[seat].silence++
 		m.peers[seat].deaf++
-		m.peers[seat].absence++
 	}
+	m.pledges.tick()
 	m.age++
 	if m.electable > 0 {
 		m.electable++
@@ -166,14 +162,14 @@ func (m *Machine) Receive(message Message) {
 	if message.Stamp.Run == p.last.Stamp.Run && message.Stamp.Sequence <= p.last.Stamp.Sequence {
 		return
 	}
-	p.absence = 0
+	m.pledges.noteLife(from)
 	if m.state.Shuns(from) {
-		m.withdraw()
+		m.pledges.withdraw()
 		m.advance()
 		return
 	}
-	m.hold(&message)
-	m.noteWaiver(&message)
+	mayHold := m.proven && m.position.Epoch >= message.Epoch && m.saved.Incarnations == message.Incarnations
+	m.pledges.receive(&message, m.isAnswer(&message), mayHold)
 	if echo := message.Echo[self]; echo.Run == m.config.Run && echo != p.last.Echo[self] {
 		p.deaf = 0
 	}
@@ -219,6 +215,7 @@ func (m *Machine) learn(incarnations [Seats]uint32) {
 		}
 		m.state.Incarnations[seat] = incarnation
 		m.peers[seat] = peer{silence: abandonTicks}
+		m.pledges.forget(Seat(seat))
 	}
 }
 
@@ -325,17 +322,17 @@ func (m *Machine) Message() Message {
 	sequence := m.sent.Stamp.Sequence + 1
 	m.sent = m.view()
 	m.sent.Stamp = Stamp{Run: m.config.Run, Sequence: sequence}
-	if m.sent.Pledges.Offer != nil {
-		m.pledging.offered = sequence
-	}
+	m.pledges.noteSent(sequence)
 	return m.sent
 }
 
 func (m *Machine) view() Message {
+	peers := m.config.Self.Peers()
+	heardBoth := m.peers[peers[0]].heard && m.peers[peers[1]].heard
 	view := Message{
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
 		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.advisor.Fitness(), Home: m.advisor.Home(),
-		Pledges: m.viewPledges(), Gifts: m.tradesGifts(), KeepsEras: true, Vouch: m.saved.Ancestry.Vouch, Eras: *m.eras(),
+		Pledges: m.pledges.view(m.proven, heardBoth), Gifts: m.tradesGifts(), KeepsEras: true, Vouch: m.saved.Ancestry.Vouch, Eras: *m.eras(),
 		Due: m.state.Ancestry.Due, // even unsaved, or the other two would elect meanwhile
 	}
 	if m.task.Kind == Lead {
@@ -355,7 +352,7 @@ func (m *Machine) view() Message {
 	set(Measured, m.measured)
 	set(Settled, m.settled)
 	set(Proven, m.proven)
-	set(Informed, m.informed())
+	set(Informed, m.pledges.informed())
 	set(Lost, m.state.Lost)
 	set(Rebuilding, m.position.Before(m.state.Floor) || m.task.Kind == Rewind)
 	set(Warm, m.warm)

@@ -1,8 +1,7 @@
 package election
 
-import "slices"
-
-// This file is the pledger's side of rule 27, and holder.go the other. journal/decisions/pledges.md has the proof.
+// This file is the pledger's side of rule 27, holder.go the other, and pledging.go the machine's use of both.
+// journal/decisions/pledges.md has the proof.
 
 // pledgeTicks is how long a seat is silent before the other two pledge. Up to
 // pledgeSpread more keep a zone's shards from all asking their notaries at once.
@@ -70,8 +69,14 @@ func (q *Inquiry) Quorum() int {
 	return all/2 + 1
 }
 
-// pledging is what a run knows of its own pledge, beyond State.
-type pledging struct {
+// pledges is what a run knows of its own pledge and of its peers'. Of the seat's State it can change only the Pledge.
+type pledges struct {
+	self   Seat
+	run    uint64
+	pledge *Pledge // in the machine's state
+
+	peers    [Seats]pledgePeer
+	sent     uint64   // the seat's last message
 	notaries Notaries // for a new pledge
 	inquiry  Inquiry
 	offer    *Deed
@@ -84,147 +89,170 @@ type pledging struct {
 	redeemed bool
 }
 
-// SetNotaries takes those of a new topology.
-func (m *Machine) SetNotaries(notaries Notaries) { m.pledging.notaries = notaries }
+// pledgePeer is what pledges knows of another seat.
+type pledgePeer struct {
+	absence int  // ticks since its last message, even a shunned one
+	waived  bool // see noteWaiver
 
-// tendPledge follows every input.
-func (m *Machine) tendPledge() {
-	own, pledge := &m.pledging, &m.state.Pledge
-	if pledge.binds() && (m.state.Shuns(pledge.Holder) || m.proven && pledge.Notaries != own.notaries) {
-		m.withdraw()
-	}
-	next := m.wantedInquiry()
-	next.ID = own.inquiry.ID
-	if next != own.inquiry {
-		next.ID++
-		own.inquiry, own.unanswered = next, false
+	// These are of its last message: whether that was an answer, and which deed of this seat's it showed.
+	answered, invites bool
+	shown             *Deed
+
+	deed      *Deed  // of its pledge to this seat
+	unoffered uint64 // what this seat had sent when a message last came with no offer
+}
+
+// standing is what pledges must know of the election to choose an inquiry.
+type standing struct {
+	retired, proven bool
+	// needsProof says that the seat has read its disk, and has no vouch for it.
+	needsProof bool
+	saved      Pledge
+	task       Task
+	// servesWith marks the peers that are this seat's primary, or its replicas.
+	servesWith [Seats]bool
+}
+
+func (p *pledges) tick() {
+	for _, seat := range p.self.Peers() {
+		p.peers[seat].absence++
 	}
 }
 
-func (m *Machine) wantedInquiry() Inquiry {
+// noteLife takes any new message, even a shunned one.
+func (p *pledges) noteLife(seat Seat) { p.peers[seat].absence = 0 }
+
+// receive takes one that is not shunned.
+func (p *pledges) receive(message *Message, isAnswer, mayHold bool) {
+	peer := &p.peers[message.From]
+	peer.answered, peer.invites, peer.shown = isAnswer, message.Pledges.Invites, message.Pledges.Holds[p.self]
+	p.hold(message, mayHold)
+	p.noteWaiver(message)
+}
+
+// noteSent follows each of the seat's own messages.
+func (p *pledges) noteSent(sequence uint64) {
+	if p.sent = sequence; p.offer != nil {
+		p.offered = sequence
+	}
+}
+
+// forget follows a peer's move to another disk.
+func (p *pledges) forget(seat Seat) { p.peers[seat] = pledgePeer{} }
+
+// startOver begins a new run, to which no peer has yet answered.
+func (p *pledges) startOver(run uint64) {
+	p.run, p.offer, p.redeemed = run, nil, false
+	for seat := range p.peers {
+		peer := &p.peers[seat]
+		peer.answered, peer.waived, peer.deed = false, false, nil
+	}
+}
+
+// inquire replaces the inquiry, if another is now called for.
+func (p *pledges) inquire(now *standing) {
+	next := p.wantedInquiry(now)
+	next.ID = p.inquiry.ID
+	if next != p.inquiry {
+		next.ID++
+		p.inquiry, p.unanswered = next, false
+	}
+}
+
+func (p *pledges) wantedInquiry(now *standing) Inquiry {
 	switch {
-	case m.state.Retired:
-	case m.pledging.withdrawing:
-		return Inquiry{Kind: Revoke, Pledge: m.state.Pledge}
-	case !m.proven:
-		if deed := m.returnedDeed(); deed != nil && m.measured && !m.informed() && !m.vouched {
+	case now.retired:
+	case p.withdrawing:
+		return Inquiry{Kind: Revoke, Pledge: *p.pledge}
+	case !now.proven:
+		if deed := p.returnedDeed(); deed != nil && now.needsProof && !p.informed() {
 			return Inquiry{Kind: Redeem, Pledge: deed.Pledge}
 		}
-	case m.state.Pledge.binds():
-		if m.state.Pledge == m.saved.Pledge && m.servesWith(m.state.Pledge.Holder) {
-			return Inquiry{Kind: Notarize, Pledge: m.state.Pledge, Task: m.task}
+	case p.pledge.binds():
+		if *p.pledge == now.saved && now.servesWith[p.pledge.Holder] {
+			return Inquiry{Kind: Notarize, Pledge: *p.pledge, Task: now.task}
 		}
 	default: // the notaries are tried first, so that no seat binds itself to those that can't free it
-		for _, seat := range m.config.Self.Peers() {
-			if m.peers[seat].last.Pledges.Invites && m.isAbsent(Seats-m.config.Self-seat) && m.servesWith(seat) {
-				return Inquiry{Kind: Notarize, Pledge: Pledge{Holder: seat, Notaries: m.pledging.notaries}, Task: m.task}
+		for _, seat := range p.self.Peers() {
+			if p.peers[seat].invites && p.isAbsent(Seats-p.self-seat) && now.servesWith[seat] {
+				return Inquiry{Kind: Notarize, Pledge: Pledge{Holder: seat, Notaries: p.notaries}, Task: now.task}
 			}
 		}
 	}
 	return Inquiry{}
 }
 
-func (m *Machine) isAbsent(seat Seat) bool {
-	return m.peers[seat].absence >= pledgeTicks+int(m.config.Run%pledgeSpread)
+func (p *pledges) isAbsent(seat Seat) bool {
+	return p.peers[seat].absence >= pledgeTicks+int(p.run%pledgeSpread)
 }
 
-// servesWith says that one of the two is the other's primary.
-func (m *Machine) servesWith(seat Seat) bool {
-	p := &m.peers[seat]
-	leads := m.task.Kind == Lead && m.history != nil && p.last.Phase == Following && p.last.Epoch == m.task.Epoch
-	return p.alive() && (leads || m.task.Kind == Follow && m.task.Leader == seat)
-}
-
-// Answered takes what the notaries said.
-func (m *Machine) Answered(inquiry Inquiry, nonces Nonces) {
-	own := &m.pledging
-	if inquiry != own.inquiry {
-		return
+// takeAnswer takes the notaries' answer to the current inquiry, and says whether that has redeemed a pledge.
+func (p *pledges) takeAnswer(nonces Nonces, incarnations [Seats]uint32) (redeems bool) {
+	if p.inquiry.Kind == Redeem {
+		nonces = p.returnedDeed().unchanged(nonces)
 	}
-	if inquiry.Kind == Redeem {
-		nonces = m.returnedDeed().unchanged(nonces)
-	}
-	own.unanswered = filled(nonces[:]) < inquiry.Quorum()
-	switch pledge := inquiry.Pledge; {
-	case own.unanswered:
-	case inquiry.Kind == Revoke:
-		m.release()
-	case inquiry.Kind == Redeem:
-		m.state.Pledge, own.redeemed = pledge, true
-		m.peers[Seats-m.config.Self-pledge.Holder].silence = abandonTicks
+	p.unanswered = filled(nonces[:]) < p.inquiry.Quorum()
+	switch pledge := p.inquiry.Pledge; {
+	case p.unanswered:
+	case p.inquiry.Kind == Revoke:
+		p.release()
+	case p.inquiry.Kind == Redeem:
+		*p.pledge, p.redeemed = pledge, true
+		return true
 	case pledge.binds():
-		own.offer = &Deed{Pledge: pledge, Nonces: nonces}
+		p.offer = &Deed{Pledge: pledge, Nonces: nonces}
 	default:
-		pledge.ID, pledge.Incarnation = m.config.Run+inquiry.ID, m.state.Incarnations[pledge.Holder]
-		m.state.Pledge = pledge
+		pledge.ID, pledge.Incarnation = p.run+p.inquiry.ID, incarnations[pledge.Holder]
+		*p.pledge = pledge
 	}
-	m.advance()
+	return false
 }
 
 // withdraw asks the holder and the notaries at once. Either can free the seat.
-func (m *Machine) withdraw() { m.pledging.withdrawing, m.pledging.offer = true, nil }
+func (p *pledges) withdraw() { p.withdrawing, p.offer = true, nil }
 
-func (m *Machine) release() {
-	m.state.Pledge = Pledge{ID: m.state.Pledge.ID}
-	m.pledging.withdrawing, m.pledging.redeemed = false, false
+func (p *pledges) release() {
+	*p.pledge = Pledge{ID: p.pledge.ID}
+	p.withdrawing, p.redeemed = false, false
 }
 
 // noteWaiver looks for a peer's word that it has no deed of this seat's, and will take none that is on its way.
-func (m *Machine) noteWaiver(message *Message) {
-	self := m.config.Self
-	if !m.isAnswer(message) || message.Pledges.Holds[self] != nil || message.Echo[self].Sequence <= m.pledging.offered {
+func (p *pledges) noteWaiver(message *Message) {
+	peer := &p.peers[message.From]
+	if !peer.answered || peer.shown != nil || message.Echo[p.self].Sequence <= p.offered {
 		return
 	}
-	m.peers[message.From].waived = true
-	if m.pledging.withdrawing {
-		m.release()
+	peer.waived = true
+	if p.withdrawing {
+		p.release()
 	}
 }
 
+// informed says that both peers have spoken since this seat started, so that the machine's
+// highest covers any epoch in which it voted before, and that neither has a deed
+// which it may have forgotten. A redeemed pledge does as well.
+func (p *pledges) informed() bool {
+	peers := p.self.Peers()
+	return p.peers[peers[0]].waived && p.peers[peers[1]].waived || p.redeemed
+}
+
 // returnedDeed is the one that a peer has shown to this run, if any.
-func (m *Machine) returnedDeed() *Deed {
-	for _, seat := range m.config.Self.Peers() {
-		last := &m.peers[seat].last
-		if deed := last.Pledges.Holds[m.config.Self]; deed != nil && m.isAnswer(last) {
-			return deed
+func (p *pledges) returnedDeed() *Deed {
+	for _, seat := range p.self.Peers() {
+		if peer := &p.peers[seat]; peer.shown != nil && peer.answered {
+			return peer.shown
 		}
 	}
 	return nil
 }
 
-// wantsKept says that a peer should keep any deed that it has of this seat's. An unproven seat may have forgotten one.
-func (m *Machine) wantsKept(seat Seat) bool {
-	if m.state.Pledge.binds() && m.state.Pledge.Holder == seat {
-		return !m.pledging.withdrawing
-	}
-	peers := m.config.Self.Peers()
-	return !m.proven && slices.ContainsFunc(peers[:], func(peer Seat) bool { return !m.peers[peer].heard })
+// isHeld says that the holder shows the deed that this seat offers, and that the notaries still answer.
+func (p *pledges) isHeld() bool {
+	deed := p.peers[p.pledge.Holder].shown
+	return p.inquiry.Kind == Notarize && !p.unanswered && p.offer != nil && deed != nil && *deed == *p.offer
 }
 
-// MayReboot says that this seat could prove its disk after a reboot, although a peer is silent.
-func (m *Machine) MayReboot() bool {
-	own, deed := &m.pledging, m.peers[m.state.Pledge.Holder].last.Pledges.Holds[m.config.Self]
-	return own.inquiry.Kind == Notarize && !own.unanswered && own.offer != nil && deed != nil && *deed == *own.offer
-}
-
-func (m *Machine) isRedeeming() bool {
-	return m.pledging.inquiry.Kind == Redeem && !m.pledging.unanswered
-}
-
-func (m *Machine) provesItself() bool {
-	return m.isRedeeming() || !m.proven && m.pledging.redeemed && m.CouldVote(m.state.Pledge.Holder)
-}
+func (p *pledges) isRedeeming() bool { return p.inquiry.Kind == Redeem && !p.unanswered }
 
 // awaitsNotaries says that only a pledge keeps this seat from a peer, and that neither holder nor notaries have answered.
-func (m *Machine) awaitsNotaries() bool { return m.pledging.withdrawing && m.pledging.unanswered }
-
-// Absolve takes an operator's word that the holder or the notaries that the seat waits for have stopped,
-// and so forgotten its pledge. It reports whether the seat then needs no vouch for its disk.
-func (m *Machine) Absolve() (enough bool) {
-	if !m.awaitsNotaries() {
-		return false
-	}
-	m.release()
-	m.advance()
-	return m.proven
-}
+func (p *pledges) awaitsNotaries() bool { return p.withdrawing && p.unanswered }

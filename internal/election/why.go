@@ -23,7 +23,7 @@ func (m *Machine) Why(names [Seats]string) string {
 		return "this seat has moved to another machine; stop this node"
 	case !m.measured:
 		return "reading the position of its disk"
-	case m.awaitsNotaries():
+	case m.pledges.awaitsNotaries():
 		return fmt.Sprintf("it has pledged to work only with %s, and neither that nor its notaries %v answer: start or reconnect them, "+
 			"or run zoneproof vouch for this seat if they have stopped for good",
 			names[m.state.Pledge.Holder], m.state.Pledge.Notaries[:filled(m.state.Pledge.Notaries[:])])
@@ -31,9 +31,9 @@ func (m *Machine) Why(names [Seats]string) string {
 		return m.whyRefuted(names)
 	case m.task.rebuilds():
 		return fmt.Sprintf("running a %s from %s", m.task.Kind, names[m.task.Leader])
-	case m.isRedeeming():
+	case m.pledges.isRedeeming():
 		return m.doubt() + ", so it is asking its notaries whether its pledge stands"
-	case !m.proven && !m.informed():
+	case !m.proven && !m.pledges.informed():
 		return fmt.Sprintf("%s, so it must first hear from both peers, and %v is silent: "+
 			"start it, or run zoneproof vouch if this disk is current", m.doubt(), silent)
 	case !m.proven && m.phase == Following:
