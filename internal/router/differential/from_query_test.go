@@ -66,6 +66,8 @@ func testRowsFromQueries(t *testing.T, s servers) {
 		TABLE kept
 		BEGIN READ ONLY; CREATE TABLE kept AS TABLE orders
 		ROLLBACK
+		BEGIN READ ONLY; CREATE TABLE IF NOT EXISTS buyers AS TABLE orders
+		ROLLBACK
 		BEGIN; DELETE FROM orders WHERE id > 9; SAVEPOINT s; CREATE TABLE kept AS SELECT 1 / (id - 4) FROM orders
 		ROLLBACK TO s; CREATE TABLE kept AS TABLE orders; CREATE TABLE again AS SELECT count(*) FROM kept; COMMIT
 		TABLE again

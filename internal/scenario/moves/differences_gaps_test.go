@@ -46,7 +46,7 @@ func TestRowsThatAMoveChangesOrStopsAt(t *testing.T) {
 		if after := s.beneath(query); len(after) != 1 || after[0] != "t" {
 			err = fmt.Errorf("%s gives %s", query, after)
 		}
-		knownbug.Expect(t, "move-keeps-a-shards-oids", err, "gives [f]")
+		knownbug.Limit(t, "move-keeps-a-shards-oids", err, "gives [f]")
 	})
 
 	for name, nested := range devtest.InOrder(map[string]struct{ create, value string }{

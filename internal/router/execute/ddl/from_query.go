@@ -70,10 +70,12 @@ func (s Runner) createFromQuery(f *plan.FromQuery, client wire.Step) error {
 	return merge.Unplaced(err)
 }
 
-// findPlace returns the schema that a new table would be in, if there is one.
+// findPlace returns the schema that a new table would be in, if there is one. In a read-only
+// transaction nothing counts as existing, so that PostgreSQL gets to refuse the statement.
 func (s Runner) findPlace(table ast.Name) (schema string, exists bool, _ error) {
 	given := terse.Choose(table.Schema == "", "NULL", pgsql.Literal(table.Schema))
 	answers, err := s.QueryCatalogs(fmt.Sprintf(`SELECT s, pg_catalog.to_regclass(pg_catalog.format('%%I.%%I', s, %s)) IS NOT NULL
+			AND NOT pg_catalog.current_setting('transaction_read_only')::pg_catalog.bool
 		FROM COALESCE(%s, pg_catalog.current_schema()) AS s WHERE s IS NOT NULL`, pgsql.Literal(table.Name), given))
 	if err != nil || len(answers.Rows()) == 0 {
 		return "", false, err
