@@ -2,6 +2,7 @@ package release
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,8 +70,11 @@ func TestANodeDoesNotStartBesideAnOlderRelease(t *testing.T) {
 	list := func() string { return run(t, "find", node.DataDir, "-type", "f", "-printf", `%p %s %T@\n`) }
 	before := list()
 	u.install(devtest.Binary(t))
-	require.Error(t, exec.CommandContext(t.Context(), older, "dev", "start", node.Name, "--dir", u.dir).Run())
-	require.Contains(t, dev.LogTail(node.Log, 5), link.ErrTooOld.Error())
+	// That command succeeds if it sees the node listen, which comes just before the refusal.
+	_ = exec.CommandContext(t.Context(), older, "dev", "start", node.Name, "--dir", u.dir).Run()
+	u.await(func(found [shards]dev.Shard) bool {
+		return found[0][0].PID == 0 && strings.Contains(dev.LogTail(node.Log, 5), link.ErrTooOld.Error())
+	})
 	require.Equal(t, before, list())
 	u.install(older)
 	u.dev("start", node.Name)
