@@ -15,4 +15,4 @@ An `oid` in a composite type or a range kept its number. Such a column is now an
 **Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number.
 A number that names nothing may come to name an object that its new shard makes later.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` requires those refusals, and shows a plain number as an expected failure. Nothing tests a number that names an object only later.
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` requires those refusals, and shows a plain number as a limit. Nothing tests a number that names an object only later.

@@ -8,6 +8,6 @@
 
 **Fix.** Shards wrap `now()` and `transaction_timestamp()` to give the time that a router shares. A default that reads the time only through those now counts as such a call in code does. So does `SET at = DEFAULT`.
 
-**Limit.** A keyword such as `CURRENT_TIMESTAMP` is no function, and can't be wrapped. As a default that code takes, it still needs the first shard, as the manual says. So does a `COPY` that fires such a trigger.
+**Still open.** A keyword such as `CURRENT_TIMESTAMP` is no function, and can't be wrapped. As a default that code takes, it still needs the first shard, as the manual says. So does a `COPY` that fires such a trigger.
 
-**Test.** `TestWhatShardsDecideAlone/a_trigger's_default_time`.
+**Test.** `TestWhatShardsDecideAlone/a_trigger's_default_time`. It requires the refusal of the keyword.
