@@ -21,3 +21,22 @@ One test at a time gathers its cores, or small ones would starve a large one. A 
 **The race detector** found two races in tests, where a timer of `synctest` wrote what the test had read with no lock between, and one in the product: a connection's last cancel request could ask for its socket's path while the folder was being closed. It makes one copy of a 64 MB row outlast a link's patience, so three such tests run only without it.
 
 **Stop points** are behind a build tag, so that a released binary can't be held by whoever listens on its machine. The sleeps that remain in the scenarios mostly give a wrong answer time to arrive, which no stop point can replace.
+
+## Where the time goes
+
+One run of the whole suite with `TEST_FLAGS=-v` gave each test's time and wait. Other work shared the 32 cores, so the figures are high. The aim of 15 minutes is not met, and nothing has been changed for it yet.
+
+644 tests waited over a second for their cores: 159 s at the median, and 416 s at most. So a package's time is mostly its tests' waits.
+
+| Package | Seconds |
+|---|---|
+| `scenario` | 1,031 |
+| `scenario/damage` | 800 |
+| `postgres` | 576 |
+| `release` | 528 |
+| `scenario/vouch` | 500 |
+| `cmd/zoneproof` | 469 |
+| `test-steps`, all 72 faults and 16 joins | 118 |
+
+**A wrong guess** was that `test-steps` is long because it runs its faults in turn. It ended first. The lead to follow is the reservation: at one look, with all 32 cores reserved, 35% of the CPU was idle.
+The queue is not fair either, so a package with few tests can wait behind one with many.
