@@ -40,14 +40,17 @@ func TestTheProductImportsNothingFromTheLab(t *testing.T) {
 
 // A seed replays a simulated failure only if the machine has no other input.
 func TestElectionImportsNoIO(t *testing.T) {
-	pure := []string{"cmp", "errors", "fmt", "maps", "slices", "strings", "time", "zoneproof/internal/wal"}
-	assert.Subset(t, pure, list(t, "Imports", "zoneproof/internal/election"))
-
+	const internal = "zoneproof/internal/"
+	own := []string{internal + "election", internal + "election/preference", internal + "election/roster"}
+	pure := append([]string{"cmp", "errors", "fmt", "maps", "slices", "strings", "time", internal + "wal"}, own...)
 	// Three of those could still reach a clock, a terminal or a file.
-	for _, name := range list(t, "GoFiles", "zoneproof/internal/election") {
-		source, err := os.ReadFile(filepath.Join("..", "election", name))
-		require.NoError(t, err)
-		impure := regexp.MustCompile(`(?m)\b(time\.(Now|Since|Until|Sleep|After|Tick|New)|fmt\.(Print|Scan)|wal\.Dir)|^\s*go `)
-		assert.Empty(t, impure.FindAllString(string(source), -1), name)
+	impure := regexp.MustCompile(`(?m)\b(time\.(Now|Since|Until|Sleep|After|Tick|New)|fmt\.(Print|Scan)|wal\.Dir)|^\s*go `)
+	for _, path := range own {
+		assert.Subset(t, pure, list(t, "Imports", path), path)
+		for _, name := range list(t, "GoFiles", path) {
+			source, err := os.ReadFile(filepath.Join("..", strings.TrimPrefix(path, internal), name))
+			require.NoError(t, err)
+			assert.Empty(t, impure.FindAllString(string(source), -1), name)
+		}
 	}
 }
