@@ -14,7 +14,7 @@ type Version int
 
 // previous has what the previous release calls a purpose, if that differs. An upgrade
 // runs two releases side by side, so an endpoint speaks those versions too.
-var previous = map[Purpose][]string{}
+var previous = map[Purpose][]string{Queries: {"zoneproof-queries/5"}}
 
 // ErrTooOld says that a node knows none of this release's versions of Queries.
 var ErrTooOld = errors.New("it runs a release before 0.3.1: upgrade the cluster to 0.3.1 first, or stop all of it and then start this release")

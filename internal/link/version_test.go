@@ -34,6 +34,7 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 		want          link.Version
 	}{
 		{next, next, 100}, {next, link.Queries, current}, {link.Queries, next, current},
+		{link.Queries, "zoneproof-queries/5", 5}, {"zoneproof-queries/5", link.Queries, 5},
 		{link.Queries, "zoneproof-queries/4", 0}, {link.Queries, "zoneproof-queries/3", 0},
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
