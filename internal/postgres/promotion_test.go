@@ -128,6 +128,46 @@ func TestAPromotionDoesNotWaitOutTheRestartpointOfItsLogsLastCheckpoint(t *testi
 	require.Regexp(t, `"WAL FPI": [1-9]`, winner.value("EXPLAIN (ANALYZE, WAL, FORMAT JSON) INSERT INTO public.one VALUES (3)"))
 }
 
+func TestAPromotionWaitsForNoRestartpointThatWasBegunAhead(t *testing.T) {
+	t.Parallel()
+	for _, outdated := range []bool{false, true} {
+		t.Run(fmt.Sprint("an outdated one is in the way: ", outdated), func(t *testing.T) {
+			t.Parallel()
+			p, replicas := newShard(t, 1, map[string]string{"autovacuum": "off"})
+			winner := replicas[0]
+			winner.tellCheckpoints()
+			p.value("CREATE TABLE public.one AS SELECT 1 AS v")
+			p.insert(50_000)
+			p.value("CHECKPOINT")
+			winner.await(p)
+			if outdated {
+				winner.beginSlowCheckpoint()
+			}
+			p.value("INSERT INTO public.one VALUES (2); CHECKPOINT")
+			winner.await(p)
+			adopted, err := winner.server.AdoptAhead(winner.ctx)
+			require.NoError(t, err)
+			require.True(t, adopted)
+			if outdated {
+				winner.eventually(func() bool { return winner.value(idleCheckpointers) == "1" })
+			} else {
+				winner.eventually(winner.isInSlowCheckpoint)
+			}
+			before, err := winner.Data.Redo()
+			require.NoError(t, err)
+
+			winner.promote(3)
+			require.Regexp(t, `"WAL FPI": [1-9]`, winner.value("EXPLAIN (ANALYZE, WAL, FORMAT JSON) INSERT INTO public.one VALUES (3)"))
+			if after, err := winner.Data.Redo(); !outdated {
+				require.NoError(t, err)
+				require.Equal(t, before, after, "the restartpoint was hurried")
+			}
+		})
+	}
+}
+
+const idleCheckpointers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'CheckpointerMain'"
+
 func TestAPromotionDoesNotWaitOutAnOutdatedRestartpoint(t *testing.T) {
 	t.Parallel()
 	p, replicas := newShard(t, 1, map[string]string{"autovacuum": "off"})

@@ -28,6 +28,8 @@ type Server struct {
 	done     chan struct{}
 	logged   atomic.Int64 // see NoteLogged
 	promoted atomic.Bool
+	// adopted is the start of a record. This run has begun the restartpoint of the last checkpoint up to there, or of a later one.
+	adopted atomic.Uint64
 	// checks counts the calls of Damaged, and refusals its logins in a row that have met a fault.
 	checks, refusals atomic.Int32
 }

@@ -30,12 +30,25 @@ type Barriers struct {
 func PrepareBarriers(ctx context.Context, conn *pgconn.PgConn) (*Barriers, error) {
 	statement, err := conn.Prepare(ctx, "measure", measureSQL, nil)
 	if err != nil {
+		_ = conn.Conn().Close()
 		return nil, fmt.Errorf("prepare the barrier: %w", err)
 	}
 	return &Barriers{conn: conn, statement: statement}, nil
 }
 
-// Measure is a gate's Measure. To interrupt it, close the session's socket,
+// Answers reports whether the session is still of use, and closes it if not.
+func (b *Barriers) Answers(ctx context.Context) bool {
+	err := b.conn.Ping(ctx)
+	if err != nil {
+		b.Close()
+	}
+	return err == nil
+}
+
+// Close may be called at any time.
+func (b *Barriers) Close() { _ = b.conn.Conn().Close() }
+
+// Measure is a gate's Measure. To interrupt it, call Close,
 // which costs less than watching a context in every round.
 func (b *Barriers) Measure() (wal.LSN, bool, error) {
 	stop.At(stop.BeforeBarrier)

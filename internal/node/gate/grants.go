@@ -10,7 +10,7 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// Grants are the long leases that a seat has given as a replica. Until they are over, it helps no other epoch's round to pass (rule 1).
+// Grants are the leases that a seat has given as a replica. Until they are over, it helps no other epoch's round to pass (rule 1).
 type Grants struct {
 	mu sync.Mutex
 	// epoch has all those that may not be over. It is zero if that is not known.
@@ -23,21 +23,22 @@ func (g *Grants) Assume() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.epoch = 0
-	g.extend(longestLease)
+	g.extend(duty.Now(), longestLease)
 }
 
-// Grant gives as much as it may of a lease, to the epoch that was last passed to Outlast.
-func (g *Grants) Grant(asked time.Duration) (granted time.Duration) {
+// Grant comes before each answer to a probe that came at a moment, in the epoch that was last passed to Outlast.
+// The answer gives the usual lease, and as much as it may of a long one that was asked for.
+func (g *Grants) Grant(came duty.Moment, asked time.Duration) (granted time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	granted = min(asked, longestLease)
-	g.extend(granted)
+	g.extend(came, max(granted, lease))
 	return granted
 }
 
 // extend allows for clocks that differ in rate by a fifth.
-func (g *Grants) extend(lease time.Duration) {
-	g.until = max(g.until, duty.Now()+duty.Moment(lease*5/4))
+func (g *Grants) extend(from duty.Moment, length time.Duration) {
+	g.until = max(g.until, from+duty.Moment(length*5/4))
 }
 
 // Outlast waits until only this epoch can have a lease from the seat. It returns false if ctx ends first.

@@ -72,6 +72,7 @@ func TestALongLeaseNeedsAGrantAndEndsWithTheGate(t *testing.T) {
 		end()
 		require.Error(t, g.Run(ctx, nil))
 		require.False(t, g.Led(sent+long/2), "this seat and the other replica may have served by then")
+		require.False(t, g.Led(sent), "nor does the usual lease outlast the gate")
 	})
 }
 
@@ -83,15 +84,18 @@ func TestGrantsHoldUpEveryOtherEpoch(t *testing.T) {
 	require.True(t, grants.Outlast(ended, 2))
 
 	began := duty.Now()
-	longest := grants.Grant(time.Hour)
+	longest := grants.Grant(began, time.Hour)
 	require.Equal(t, gate.LongLease(time.Hour), longest)
-	grants.Grant(time.Millisecond)
+	grants.Grant(began, time.Millisecond)
 	require.True(t, grants.Outlast(ended, 2))
 	require.True(t, grants.Outlast(t.Context(), 3))
 	require.GreaterOrEqual(t, time.Duration(duty.Now()-began), longest*5/4)
 
+	grants.Grant(duty.Now()-duty.Moment(gate.Succession), 0)
+	require.True(t, grants.Outlast(ended, 4), "a lease counts from its probe")
+
 	began = duty.Now()
 	grants.Assume()
-	require.True(t, grants.Outlast(t.Context(), 3))
+	require.True(t, grants.Outlast(t.Context(), 4))
 	require.GreaterOrEqual(t, time.Duration(duty.Now()-began), longest*5/4, "a forgotten grant may be to any epoch")
 }

@@ -264,7 +264,7 @@ func (l *ledger) drop(file wal.File) {
 
 func (l *ledger) commit(xid uint32, end wal.LSN) {
 	for _, r := range l.made[xid] {
-		r.committed = r.maker == xid
+		r.committed, l.lastMade = r.maker == xid, end
 	}
 	delete(l.made, xid)
 	for _, d := range l.deletions[xid] {

@@ -134,6 +134,8 @@ type ledger struct {
 	tracked   int
 	// made has the files of each transaction that is open.
 	made map[uint32][]*relation
+	// lastMade is the end of the last commit that had made one.
+	lastMade wal.LSN
 	// statusesCut is the end of the last record that removed pages of pg_xact.
 	statusesCut wal.LSN
 	// unshown, kills and blocks are those of the last record.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -59,8 +60,12 @@ func follow(t *testing.T, epoch wal.Epoch, grants *gate.Grants) (primary net.Con
 	}
 }
 
-func TestAReplicaConfirmsNoLaterEpochWhileItsLongLeaseLasts(t *testing.T) {
-	const long = 200 * time.Millisecond
+func TestAReplicaConfirmsNoLaterEpochWhileItsLeaseLasts(t *testing.T) {
+	t.Run("usual", func(t *testing.T) { outlastLease(t, 0) })
+	t.Run("long", func(t *testing.T) { outlastLease(t, 200*time.Millisecond) })
+}
+
+func outlastLease(t *testing.T, long time.Duration) {
 	var grants gate.Grants
 	sender := NewSender()
 	first := gate.New(sender.Probe)
@@ -85,4 +90,25 @@ func TestAReplicaConfirmsNoLaterEpochWhileItsLongLeaseLasts(t *testing.T) {
 	confirmed := duty.Now()
 	require.Equal(t, newMessage(typeAck, 0, 7, 0), ack)
 	require.False(t, first.Led(confirmed), "both epochs could serve")
+}
+
+func TestAWinnerOutlastsTheLeaseOfAReplicaThatKeepsNoGrants(t *testing.T) {
+	for _, ack := range []message{newMessage(typeAck, 5, 7), newMessage(typeAck, 5, 7, 0)} {
+		synctest.Test(t, func(t *testing.T) {
+			sender, waited := NewSender(), make(chan time.Duration)
+			sender.Won = time.Now()
+			sender.Acknowledged = func(gate.Ack) { waited <- time.Since(sender.Won) }
+			walsender, local := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, walsender) }()
+			replica, remote := net.Pipe()
+			go func() { _ = sender.Run(t.Context(), remote, local) }()
+			_, err := replica.Write(append([]byte{0, 0, 0, 4}, ack...))
+			require.NoError(t, err)
+			if ack.is(typeAck, 24) {
+				require.Zero(t, <-waited)
+			} else {
+				require.Equal(t, gate.Succession, <-waited)
+			}
+		})
+	}
 }

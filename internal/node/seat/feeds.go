@@ -100,7 +100,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 	var yield func()
 	walsender, err := s.admit(ctx, conn, name, func(p *primary, peer election.Seat, asked offer) {
 		feeding, f.cancel = context.WithCancel(p.feeding)
-		f.incarnation, f.done, misreads = asked.Incarnation, feeding.Done(), &p.misreads
+		f.incarnation, f.done, f.Won, misreads = asked.Incarnation, feeding.Done(), p.won, &p.misreads
 		f.Check = func(end wal.LSN) (wal.LSN, error) { return s.checkWAL(p, end) }
 		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
 		yield = func() {

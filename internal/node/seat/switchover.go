@@ -21,9 +21,6 @@ const (
 	retryPause             = 250 * time.Millisecond
 	// watchLimit is longer, since transactions take longer while new ones keep coming.
 	watchLimit = 250 * time.Millisecond
-	// After more WAL than this, a checkpoint at full speed could keep commits from
-	// the disk for seconds. The old primary replays that WAL instead, off duty.
-	mostToCheckpoint = 128 << 20
 	// allowance is how long a shutdown may keep the shard waiting. Whatever still writes
 	// ends in that time, and a kill amid its writing would cost a rewind.
 	allowance = 20 * time.Millisecond
@@ -146,8 +143,9 @@ func nextHold(ctx context.Context, last time.Duration, routers Routers) time.Dur
 // preparation comes before each try of one switchover, and reports whether it prepared this one.
 type preparation func(context.Context) (bool, error)
 
-// prepareOnce spares vacuums and the disk while a switchover is postponed. Only the first try
-// prepares the shutdown, and only once it has seen the open transactions end. That holds up nobody.
+// prepareOnce spares vacuums while a switchover is postponed. Only the first try
+// cancels them, and only once it has seen the open transactions end. That holds up nobody.
+// It takes no checkpoint, whose restartpoint the successor would have to begin during the outage.
 func (p *primary) prepareOnce(routers Routers) preparation {
 	tried := false
 	return func(ctx context.Context) (bool, error) {
@@ -160,18 +158,8 @@ func (p *primary) prepareOnce(routers Routers) preparation {
 		if routers.Outlast(watching) != nil {
 			return false, errStillOpen
 		}
-		return true, p.prepareShutdown(ctx)
+		return true, p.server.CancelVacuums(ctx)
 	}
-}
-
-// prepareShutdown leaves PostgreSQL little to replay when it returns as a replica, and no vacuum to write WAL.
-func (p *primary) prepareShutdown(ctx context.Context) error {
-	if redo, err := p.server.Redo(); err != nil || p.Durable() <= redo+mostToCheckpoint {
-		if err := p.server.Checkpoint(ctx); err != nil {
-			return err
-		}
-	}
-	return p.server.CancelVacuums(ctx)
 }
 
 func (s *Seat) requireReplicas(plan plan) error {
