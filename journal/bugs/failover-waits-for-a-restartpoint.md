@@ -22,6 +22,9 @@ So any start that follows a late promotion now uses one `syncfs`, and the try af
 
 **Cost.** The restart ends the winner's replica reads and empties its buffers. `syncfs` also waits for other programs' writes to that file system.
 
-**Still open,** and the cost of the page images: the winner first waits those 3 s, or up to a few times as long as its replay would take. Not to wait at all brings back the torn page that stops a shard for good.
+**Fix** of most of the rest. Replicas [begin each restartpoint ahead](../decisions/promotions.md#beginning-it-ahead), and a planned failover takes no checkpoint.
 
-**Tests.** `TestAPromotionDoesNotWaitOutTheRestartpointOfItsLogsLastCheckpoint`. `TestAFailoverDoesNotWaitOutACheckpointerThatIsBehind`. `TestAPromotionDoesNotWaitOutAnOutdatedRestartpoint` is expected to fail.
+**Still open,** and the cost of the page images. A backup, a rewind or a copy forces a checkpoint, and replicas then hurry the restartpoint that is in the way. If the primary is lost
+before they are done, the winner first waits those 3 s, or up to a few times as long as its replay would take. Not to wait at all brings back the torn page that stops a shard for good.
+
+**Tests.** `TestAPromotionWaitsForNoRestartpointThatWasBegunAhead`. `TestAPromotionDoesNotWaitOutTheRestartpointOfItsLogsLastCheckpoint`. `TestAFailoverDoesNotWaitOutACheckpointerThatIsBehind`. `TestAPromotionDoesNotWaitOutAnOutdatedRestartpoint` is expected to fail.

@@ -33,6 +33,12 @@ So no later epoch had acknowledged a write when the request came.
 
 A replica of an earlier release ignores the request and grants nothing, so its primary has only the short lease. The third seat's release doesn't matter. A node that is stopped waits out its grants before it exits, so a rollback forgets none.
 
+**Every lease is now a grant.** A winner's 50 ms counted from its election, though the last probe was usually long before that. Now a replica grants 40 ms with each answer, from when the probe came, and the winner's own wait is gone.
+The proof above holds with *L* = 40 ms, since a probe comes no sooner than it is sent. P accepts neither kind of lease once its gate has ended. After a zone's loss nobody waits, since its detection takes longer.
+
+Release 0.3.1 keeps no grants. As a winner it waits 50 ms itself. As a replica its acknowledgements are shorter, and a winner holds those back until 50 ms after its election. So the first proof covers every round that such a seat helps.
+The vote could have carried the voter's last probe instead. But a seat that did not vote may be the one that acknowledges, and that would have been a second mechanism.
+
 | Other options | Why not |
 |---|---|
 | Every winner waits 300 ms | It would multiply the stall of a planned failover |
@@ -46,9 +52,9 @@ Results stay provisional, since they may show a commit that a failover then lose
 
 **Not taken.** With no clock, each statement would wait for another zone. A hot row would then stay locked for one more round trip for each later statement of its transaction.
 
-**Cost.** A promotion that took 31 ms now serves after 50. On a quiet shard, a writer's statement waits for one round trip to a replica. With both replicas lost, it fails as its `COMMIT` would have.
+**Cost.** After a crash or a handover, the next epoch serves no sooner than 50 ms after the last probe. On a quiet shard, a writer's statement waits for one round trip to a replica. With both replicas lost, it fails as its `COMMIT` would have.
 A transaction of three statements on one hot row ran 555 and 537 times a second before, and 555 and 567 after, with 32 clients and 1 ms between zones.
 On slow links a handover waits up to 300 ms, and past a round trip of about 220 ms most statements wait for one. So do they in the first second on a slow link, and on quick links while probes take over 27 ms.
 
 **Tests.** `TestFencingCoversOpenSessions`, `TestAFencedPrimaryGivesAWriterNoRows` and those of `gate/lease_test.go`. None is quick enough to strike within the winner's 50 ms.
-For long leases, `TestAReplicaConfirmsNoLaterEpochWhileItsLongLeaseLasts` and `TestALongLeaseIsAskedForOnlyIfEveryReplicaIsFar`.
+For grants, `TestAReplicaConfirmsNoLaterEpochWhileItsLeaseLasts`, `TestAWinnerOutlastsTheLeaseOfAReplicaThatKeepsNoGrants` and `TestALongLeaseIsAskedForOnlyIfEveryReplicaIsFar`.

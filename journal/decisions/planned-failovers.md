@@ -46,7 +46,7 @@ After a postponed try a vacuum may be writing, so that case keeps the request, a
 
 The primary holds new transactions, and gives open ones and prepared parts a moment to end. If one stays open, it lifts the hold and tries again, for up to 10 s.
 For a switchover or a drill, later holds last as long as the open transactions were seen to need, up to 2 s. A transaction that holds another shard is let in until the older ones have ended.
-Before the first hold it watches the open transactions, without delaying any. If they end soon, it takes a checkpoint and cancels vacuums.
+Before the first hold it watches the open transactions, without delaying any. If they end soon, it cancels vacuums. It [takes no checkpoint](promotions.md#beginning-it-ahead).
 
 Nothing is then left to write, so PostgreSQL is killed as soon as the successor has its WAL, and replays that WAL as a replica. After a later try it first gets a moment to shut down,
 since a vacuum may be running. Either way a rewind is needed only if PostgreSQL writes just as it is killed.

@@ -41,7 +41,19 @@ Now a winner leaves recovery only once one of these holds:
 
 One look can miss a running restartpoint, so the winner keeps trying the first two while it waits for the third. Its request then stays, and the new primary's first checkpoint may run at full speed.
 
-The first two cost no wait. The third is usual in a planned failover, can follow a crash too, and [first finishes any older restartpoint](../bugs/failover-waits-for-a-restartpoint.md) at full speed, unless a restart of PostgreSQL looks quicker. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
+The first two cost no wait. The third is rare, since replicas begin ahead. It [first finishes any older restartpoint](../bugs/failover-waits-for-a-restartpoint.md) at full speed, unless a restart of PostgreSQL looks quicker. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
 
 **What stays.** A standby that takes no session can't be asked. It begins a checkpoint just after its promotion, before any client writes, so only PostgreSQL's own changes in that moment may lack an image.
 Earlier releases' WAL has no such guarantee. So copies and backups must not assume an image across a fork.
+
+### Beginning it ahead
+
+Left to itself, a standby begins a restartpoint by its own timer, which has nothing to do with when its primary ends a checkpoint. So most failovers of a large shard found an outdated one in the way, and one took 2.3 s.
+
+A fresh replica now looks twice a second for a checkpoint that it has replayed and not adopted. It asks for a restartpoint that is spread out, by starting a backup that it never ends. So it writes no more, and no faster, than before.
+Its restartpoint is paced like the primary's checkpoint, and so ends a tenth of an interval before the next one does. If an older one is still running, it is hurried then, while no client waits for it.
+
+**Proof.** The replica sees one of the three conditions above, after it has replayed a record. It remembers that record for this run of PostgreSQL, whose redo point never falls. A winner whose log has no later checkpoint therefore needs no look.
+A pause between writes now counts as the third condition's wait for a file, for the reason given under the second.
+
+A planned failover used to take a checkpoint first, to shorten the old primary's replay. Its successor then had to begin that restartpoint during the outage. It now takes none, as was already the rule past 128 MB of WAL.
