@@ -35,7 +35,11 @@ type stream struct {
 }
 
 // role counts one role's streams.
-type role struct{ streams, slots int }
+type role struct {
+	streams, slots, held int
+	// returned is when one of its backends last came back.
+	returned time.Time
+}
 
 type classID struct {
 	role                   string

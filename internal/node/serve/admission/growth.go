@@ -30,6 +30,7 @@ const (
 type growth struct {
 	opening, expected int
 	quickest          time.Duration
+	strangers         strangers
 	// returned is when a backend last came back, and rested when the next may be opened.
 	returned, rested time.Time
 	// recovered is that time on full cores, where all of the opening counts towards the rest.
@@ -50,6 +51,7 @@ func (s *scheduler) grow(now time.Time, st *stream) {
 		s.shortSince = now
 	}
 	s.lacked = now
+	provided := s.welcome(st)
 	if s.canMakeDo(now, st) && s.sparesCores(now, st) {
 		return
 	}
@@ -65,7 +67,7 @@ func (s *scheduler) grow(now time.Time, st *stream) {
 			return
 		}
 	}
-	for s.opening < min(most, c.queued) && s.held+s.opening < s.limitFor(c) {
+	for s.opening+provided < min(most, c.queued) && s.mayOpen(c) {
 		s.opening++
 		s.open(st)
 	}
@@ -95,12 +97,16 @@ func (s *scheduler) starved(now time.Time, st *stream) bool {
 
 // opened takes the end of an opening. Its backend goes to whoever is best by now.
 func (s *scheduler) opened(now time.Time, st *stream, took time.Duration, err error) {
-	s.opening--
 	if err == nil && (s.quickest == 0 || took < s.quickest) {
 		s.quickest = took
 	}
-	s.rested = now.Add(min(restFactor*(took-s.quickest), time.Second))
-	s.recovered = now.Add(min(restFactor*took, time.Second))
+	if s.strangers[st.Role] == st {
+		delete(s.strangers, st.Role)
+	} else {
+		s.opening--
+		s.rested = now.Add(min(restFactor*(took-s.quickest), time.Second))
+		s.recovered = now.Add(min(restFactor*took, time.Second))
+	}
 	if err != nil && st.state == queued {
 		s.refuse(st, err)
 	}

@@ -57,7 +57,7 @@ type scheduler struct {
 
 func newScheduler(limits Limits, open func(*stream), coresBusy func() float64) *scheduler {
 	return &scheduler{
-		limits: limits, open: open, growth: growth{coresBusy: coresBusy},
+		limits: limits, open: open, growth: growth{coresBusy: coresBusy, strangers: strangers{}},
 		roles: map[string]*role{}, classes: map[classID]*class{}, rows: map[uint64]*row{},
 	}
 }
@@ -98,6 +98,7 @@ func (s *scheduler) leave(now time.Time, st *stream) {
 	st.flow.noteEnd(now, st)
 	s.leaveRow(now, st)
 	s.unlockRows(now, st)
+	st.flow.class.role.noteHeld(now, -1)
 	s.remove(st)
 	if st.admitted <= s.watchedTo {
 		s.watched--
@@ -220,6 +221,7 @@ func (s *scheduler) dispatch(now time.Time) {
 		}
 		f.notePace(now)
 		st.admitted = s.dispatches
+		best.role.noteHeld(now, 1)
 		s.start(now, st, true)
 		s.peak, s.unclaimed = max(s.peak, s.held), false
 	}
