@@ -10,8 +10,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/lab/bench"
+	"zoneproof/internal/lab/dev/thief"
 	"zoneproof/internal/lab/onsale"
 )
+
+func devStealCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "steal", Short: "The busy host of bench's uneven machines", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return thief.Serve(cmd.InOrStdin(), cmd.OutOrStdout()) },
+	}
+}
 
 func devBenchCommand() *cobra.Command {
 	config, asJSON, binary := bench.DefaultConfig(), false, ""
@@ -65,6 +73,8 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.Float64Var(&config.Lookups, "lookups", config.Lookups, "share of ordinary buyers who look for their orders on all shards")
 	flags.StringVar(&binary, "binary", "", "run routers and nodes from this `file`, to time another release")
 	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers, and in cold")
+	flags.Float64Var(&config.Stolen, "stolen", config.Stolen, "share of the slow machine's CPU that is withheld in uneven")
+	flags.BoolVar(&config.Unseen, "unseen", false, "don't let nodes count that as stolen time, as on a host that hides it")
 	flags.StringToStringVar(&config.Settings, "pg-set", nil, "a PostgreSQL setting for both sides, as `name=value`")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as JSON, and all else on standard error")
 	cmd.MarkFlagsMutuallyExclusive("rate", "load")

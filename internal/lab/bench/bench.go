@@ -17,8 +17,11 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/thief"
 	"zoneproof/internal/lab/onsale"
 	"zoneproof/internal/postgres/workspace"
+	"zoneproof/internal/topology"
 )
 
 // roundTrip is the distance between zones.
@@ -67,13 +70,16 @@ type Config struct {
 	Lookups float64 `json:"lookups,omitempty"`
 	// BallastMB is how much data shard 0 holds during planned failovers, and in "cold".
 	BallastMB int `json:"ballast_mb,omitempty"`
+	// Stolen is the share of the slow machine's CPU that is withheld in "uneven". Unseen keeps that from counting as stolen.
+	Stolen float64 `json:"stolen"`
+	Unseen bool    `json:"unseen,omitempty"`
 	// Settings are PostgreSQL's, for both sides.
 	Settings map[string]string `json:"settings,omitempty"`
 }
 
 // DefaultConfig is that of a plain "dev bench".
 func DefaultConfig() Config {
-	return Config{Duration: 5 * time.Second, Repeats: 3, Faults: 3, Style: onsale.Interactive, Workload: onsale.Mixed, Lookups: onsale.UsualLookups}
+	return Config{Duration: 5 * time.Second, Repeats: 3, Faults: 3, Style: onsale.Interactive, Workload: onsale.Mixed, Lookups: onsale.UsualLookups, Stolen: 0.7}
 }
 
 func (c Config) validate() error {
@@ -86,6 +92,8 @@ func (c Config) validate() error {
 		return errors.New("--shards, --cores, --rate and --ballast must not be negative")
 	case !(c.Load >= 0 && c.Load <= 1):
 		return fmt.Errorf("--load is %v: use a share of capacity, such as 0.6", c.Load)
+	case !(c.Stolen >= 0 && c.Stolen <= thief.Most):
+		return fmt.Errorf("--stolen is %v: use a share of up to %v", c.Stolen, thief.Most)
 	case !c.Workload.IsSale():
 		return fmt.Errorf("--workload is %q: use %s or %s", c.Workload, onsale.Mixed, onsale.Browsing)
 	case !slices.Contains(onsale.Styles(), c.Style):
@@ -168,6 +176,8 @@ type trial struct {
 	// stocked has each database that a sale has made its tables in.
 	stocked map[string]bool
 	till    till
+	// machines has those of each zone, if the experiment has any.
+	machines [topology.Zones][]dev.Machine
 }
 
 func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {

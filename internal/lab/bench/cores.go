@@ -65,7 +65,7 @@ func (c *cores) claim() error {
 
 // pin moves every server process to the servers' cores. What they start later inherits those.
 func (t *trial) pin(ctx context.Context) error {
-	if t.experiment.group == losses { // each has started on its zone's
+	if t.experiment.hasMachines() { // each has started on its own
 		return nil
 	}
 	return t.pinTo(ctx, &t.cores.servers)

@@ -20,6 +20,8 @@ type phase struct {
 	name string
 	rows stallRows
 	from time.Duration
+	// more, if set, reports what else is known of the phase.
+	more func(from, until time.Duration)
 }
 
 // stallRows take a phase's longest checkout, and the attempts that failed in some ways.
@@ -74,7 +76,7 @@ func plannedRows(name string, worst target) stallRows {
 }
 
 func (o *ordeal) begin(name string, rows stallRows) {
-	o.phases = append(o.phases, phase{name, rows, o.now()})
+	o.phases = append(o.phases, phase{name: name, rows: rows, from: o.now()})
 }
 
 // report follows the end of the sale.
@@ -94,6 +96,9 @@ func (o *ordeal) report() {
 		report.Errors[""] = failures(report)
 		for _, r := range p.rows.failures {
 			o.trial.note(r.row, float64(report.Errors[r.code]))
+		}
+		if p.more != nil {
+			p.more(p.from, until)
 		}
 	}
 }

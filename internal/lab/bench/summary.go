@@ -75,7 +75,10 @@ func ratio(a, b float64) float64 {
 // Print writes the summary as a table.
 func (s *Summary) Print(w io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "\n%d cores for the servers, %d for the generator; %s between zones", s.Config.Cores, s.GeneratorCores, roundTrip)
+	fmt.Fprintf(&text, "\n%d cores for the servers, %d for the generator", s.Config.Cores, s.GeneratorCores)
+	if !slices.Contains(s.Config.Only, unevenFleet) {
+		fmt.Fprintf(&text, "; %s between zones", roundTrip)
+	}
 	if s.PgBouncer != "" {
 		text.WriteString("; PgBouncer " + s.PgBouncer)
 	}

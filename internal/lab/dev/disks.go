@@ -55,7 +55,7 @@ func (s *Supervisor) actOnDisks(action Action, children []*child) error {
 // launch starts a child's command, and returns what waits for its end.
 func (s *Supervisor) launch(c *child, cmd *exec.Cmd) (wait func(), err error) {
 	if !s.layout.DiskFaults || c.Kind != config.Node {
-		return proctree.Start(cmd, s.onZoneCores(c.member, cmd))
+		return proctree.Start(cmd, s.onMachine(c.member, cmd))
 	}
 	c.disk, err = faultydisk.Start(cmd, c.home.Data())
 	return c.disk.Wait, err
