@@ -19,6 +19,12 @@ func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 	require.Equal(t, 1, fit.next(0))
 }
 
+func TestAThiefCountsAsAHypervisorWould(t *testing.T) {
+	half := Usage{Cores: 4, Busy: 3, Own: 0.5}.besideThief(0.5)
+	require.Equal(t, Usage{Cores: 4, Busy: 2, Own: 0.5, Stolen: 1}, half)
+	require.Equal(t, half, half.besideThief(0))
+}
+
 func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
 	for busy, want := range map[float64]float64{0: 0, 0.25: 0, 0.45: 0.5, 0.96: 1, 1: 1} {
 		m := meter{busy: busy, sampled: time.Now().Add(time.Hour)}

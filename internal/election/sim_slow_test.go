@@ -27,9 +27,13 @@ type handicap struct {
 	ledFlush millis
 	others   float32 // cores that other work takes
 	stolen   float32 // of those, by a hypervisor
+	// withheld is the share of all work's time that a hypervisor keeps back.
+	withheld float32
 	// jitter is the most by which the node is late for some of its work.
 	jitter millis
-	sick   bool
+	// late is how long it waits to run at every tick.
+	late millis
+	sick bool
 	// queueing says that its clients come faster than it serves them.
 	queueing bool
 	queued   int // if that has left more than a few waiting
@@ -94,7 +98,7 @@ func (n *node) examine() {
 	if n.now-n.meters.sampled >= 4*tick {
 		n.meters.load, n.meters.sampled = n.load(), n.now
 	}
-	r := preference.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: n.lateness().duration(), Load: n.meters.load}
+	r := preference.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: (n.late + n.lateness()).duration(), Load: n.meters.load}
 	if n.queueing {
 		r.Queued = max(n.queued, 20)
 	}
@@ -128,8 +132,9 @@ func (n *node) load() preference.Load {
 		own /= 4
 	}
 	own, others = own*(0.9+n.rand.Float32()/5), others*(0.9+n.rand.Float32()/5)
-	granted := min(machineCores/(own+others), 1)
-	return preference.Load{Cores: machineCores, Busy: (own + others) * granted, Own: own * granted, Stolen: n.stolen}
+	granted := min(machineCores*(1-n.withheld)/(own+others), 1)
+	busy := (own + others) * granted / (1 - n.withheld)
+	return preference.Load{Cores: machineCores, Busy: busy, Own: own * granted, Stolen: n.stolen + busy*n.withheld}
 }
 
 // heed carries out the machine's advice.

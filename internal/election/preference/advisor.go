@@ -2,11 +2,12 @@
 // it can't reach an epoch, a vote or a task, so no rule of safety depends on it.
 //
 // An Advisor has no I/O, clock or goroutine. It takes a seat's Readings, sees the election
-// through a View, and answers three questions:
+// through a View, and answers four questions:
 //
 //   - Compare: which of two candidates should stand first?
 //   - Successor: to whom should a slow or sick leader yield now?
 //   - Move: where should a sound leader go, in a planned failover?
+//   - ShedsReads: should a replica leave reads to the other seats?
 package preference
 
 import "zoneproof/internal/election/roster"
@@ -60,6 +61,7 @@ type Advisor struct {
 	fitness    Fitness
 	verdict    verdict
 	settlement settlement
+	shedding   shedding
 }
 
 // New starts an Advisor. All else being equal, it prefers the seats in the given order.

@@ -81,6 +81,16 @@ func (l Load) strain() float64 {
 	return l.share(0)
 }
 
+// withheld is the share of what the machine asks for that its host keeps back. A host is slow to wake
+// an idle core, which says little of a busy one, so a light load counts as a greater one.
+func (l Load) withheld() float64 {
+	const lightLoad, most = 0.25, 0.9
+	if l.Cores == 0 {
+		return 0
+	}
+	return min(float64(l.Stolen/max(l.Busy, lightLoad*l.Cores)), most)
+}
+
 func (l Load) isFull() bool { return l.share(0) > mostWelcome }
 
 func (l Load) toward(now Load) Load {
@@ -206,6 +216,7 @@ func (a *Advisor) Examine(r Readings) {
 	}
 	a.fitness = f
 	a.weigh(r.Elapsed)
+	a.weighReads(r.Elapsed)
 	a.noteQueue(&r)
 	a.settle(r.Elapsed)
 }

@@ -71,6 +71,13 @@ func TestReplicaChoice(t *testing.T) {
 		requireZone(c, ticket(), "a slow one is avoided")
 		time.Sleep(time.Millisecond)
 		requireZone(a, ticket(), "and used again once it is quick")
+
+		near.become(wire.Status{Role: wire.Replica, Epoch: 2, Fresh: true, Slow: true})
+		cl.nodes[0][c].become(wire.Status{Role: wire.Joining, Epoch: 2})
+		require.Nil(t, cl.Replica(0, ticket()), "the primary comes before a slow replica")
+		cl.nodes[0][b].become(wire.Status{Role: wire.Joining, Epoch: 2})
+		time.Sleep(time.Second)
+		requireZone(a, ticket(), "unless it stays out of reach")
 	})
 }
 
