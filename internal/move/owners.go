@@ -59,6 +59,8 @@ func (st *statement) made() relation {
 		return relationOf(node.CreateStmt.GetRelation())
 	case *pg.Node_ViewStmt:
 		return relationOf(node.ViewStmt.GetView())
+	case *pg.Node_CreateTableAsStmt:
+		return relationOf(node.CreateTableAsStmt.GetInto().GetRel())
 	case *pg.Node_CreateFunctionStmt:
 		return relationNamed(node.CreateFunctionStmt.GetFuncname())
 	case *pg.Node_CreateDomainStmt:
@@ -134,7 +136,7 @@ func (o *ownership) note(st *statement) {
 	switch node := st.tree.GetNode().(type) {
 	case *pg.Node_CreateDomainStmt:
 		o.domains[made] = o.newOwner(st.handover)
-	case *pg.Node_CreateStmt, *pg.Node_ViewStmt:
+	case *pg.Node_CreateStmt, *pg.Node_ViewStmt, *pg.Node_CreateTableAsStmt:
 		if st.handover != nil || !st.tree.GetViewStmt().GetReplace() {
 			o.relations[made] = o.newOwner(st.handover)
 		}
@@ -200,7 +202,9 @@ func (o *ownership) worksOn(st *statement) (tables []relation) {
 		if st.filledTable() != "" || node.InsertStmt.GetSelectStmt() == nil {
 			return []relation{relationOf(node.InsertStmt.GetRelation())}
 		}
-	case *pg.Node_CreateStmt, *pg.Node_ViewStmt:
+	case *pg.Node_RefreshMatViewStmt:
+		return []relation{relationOf(node.RefreshMatViewStmt.GetRelation())}
+	case *pg.Node_CreateStmt, *pg.Node_ViewStmt, *pg.Node_CreateTableAsStmt:
 		for _, parent := range st.tree.GetCreateStmt().GetInhRelations() {
 			tables = append(tables, relationOf(parent.GetRangeVar()))
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -157,6 +158,8 @@ func Unmask(e *pgproto3.ErrorResponse) {
 	switch {
 	case e.Code == denied && e.Routine == "aclcheck_error" && withheld[e.Message] != "":
 		e.Code, e.Hint = refused, withheld[e.Message]
+	case e.Code == refused && e.Routine == "PrepareTransaction" && strings.Contains(e.Message, "temporary"):
+		e.Hint = "Run REFRESH MATERIALIZED VIEW without CONCURRENTLY, or else in a transaction that has no DDL, no write to another shard and no session's advisory lock."
 	case e.DataTypeName == "timeless" && e.SchemaName == "zoneproof":
 		*e = pgproto3.ErrorResponse{
 			Severity: e.Severity, SeverityUnlocalized: e.SeverityUnlocalized, Code: refused, File: e.File,

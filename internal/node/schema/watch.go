@@ -28,3 +28,8 @@ func (k Key) JudgeDynamic(version uint64, findings []byte) Call {
 func NoteSetConstraints() Call {
 	return Call{SQL: "SET LOCAL zoneproof.set_constraints = on"}
 }
+
+// NoteAskedForLock tells the router that dynamic SQL has asked for an advisory lock of the transaction's.
+func NoteAskedForLock() Call {
+	return Call{SQL: "SET LOCAL zoneproof.asked_for_lock = on"}
+}

@@ -58,6 +58,9 @@ func (j *job) endWatch() {
 		if watch.SetsConstraints() {
 			j.queueOwn(watchPart, b.OwnPortal(), schema.NoteSetConstraints())
 		}
+		if watch.AsksForLock() {
+			j.queueOwn(watchPart, b.OwnPortal(), schema.NoteAskedForLock())
+		}
 		if j.exchange(stepPart); j.ok() && !judged && !j.changedDDL {
 			verdicts.Pass(j.Catalog, findings)
 		}

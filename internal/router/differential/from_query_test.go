@@ -14,6 +14,7 @@ func TestTablesFromQueries(t *testing.T) {
 			t.Parallel()
 			startServers(t, shards).runEach(t, map[string]func(*testing.T, servers){
 				"rows": testRowsFromQueries, "names": testNamesInQueriesOfNewTables, "unlogged": testUnloggedIsLogged,
+				"views": testMaterializedViews,
 			})
 		})
 	}
@@ -116,4 +117,57 @@ func testUnloggedIsLogged(t *testing.T, s servers) {
 	assert.Equal(t, [][]string{{"p"}}, w.cluster.must("SELECT DISTINCT relpersistence FROM pg_class WHERE relnamespace = 'fast'::regnamespace"))
 	const wrong = "SELECT 1; CREATE UNLOGGED TABLE odd (n no_type)"
 	assert.Equal(t, w.stock.do(request{sql: wrong}).err.Position, w.cluster.do(request{sql: wrong}).err.Position)
+}
+
+func testMaterializedViews(t *testing.T, s servers) {
+	w := s.twins(t, "stored")
+	w.create(`CREATE SCHEMA stored; CREATE TABLE seats (k int, id int); CREATE TABLE shows (id int PRIMARY KEY, name text); CREATE TABLE halls (id int PRIMARY KEY);
+		CREATE VIEW named AS SELECT id FROM shows; CREATE FUNCTION sold() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM stored.seats'`, "seats")
+	w.cluster.must("SELECT zoneproof.reference_table('halls')")
+	w.must("INSERT INTO seats SELECT g, g % 4 FROM generate_series(1, 20) g; INSERT INTO shows VALUES (1, 'a'), (2, 'b'); INSERT INTO halls VALUES (1), (3)")
+	w.each(lines(`
+		CREATE MATERIALIZED VIEW listed (id, title) AS TABLE shows
+		CREATE MATERIALIZED VIEW IF NOT EXISTS listed AS SELECT 1
+		CREATE MATERIALIZED VIEW listed AS SELECT 1
+		CREATE MATERIALIZED VIEW broken AS SELECT 1 / (id - 2) FROM shows
+		TABLE broken
+		CREATE MATERIALIZED VIEW later AS SELECT id FROM named JOIN halls USING (id) WITH NO DATA
+		TABLE later
+		REFRESH MATERIALIZED VIEW CONCURRENTLY listed
+		CREATE UNIQUE INDEX CONCURRENTLY ON listed (id)
+		INSERT INTO shows VALUES (3, 'c'); REFRESH MATERIALIZED VIEW later; TABLE later ORDER BY 1
+		TABLE listed ORDER BY 1
+		REFRESH MATERIALIZED VIEW CONCURRENTLY listed
+		TABLE listed ORDER BY 1
+		SELECT title, count(*) FROM seats JOIN listed USING (id) GROUP BY 1 ORDER BY 1
+		WITH c AS MATERIALIZED (TABLE listed) SELECT count(*) FROM seats JOIN c USING (id) JOIN c AS d USING (id)
+		BEGIN; DELETE FROM shows; REFRESH MATERIALIZED VIEW listed; TABLE listed; ROLLBACK
+		BEGIN READ ONLY; REFRESH MATERIALIZED VIEW listed
+		ROLLBACK
+		CREATE FUNCTION relist() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN REFRESH MATERIALIZED VIEW CONCURRENTLY listed; RETURN NULL; END'
+		CREATE TRIGGER relist AFTER UPDATE ON shows EXECUTE FUNCTION relist()
+		UPDATE shows SET name = 'z' WHERE id = 1
+		SELECT pg_advisory_lock(7)
+		CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM listed; TABLE above
+		SELECT pg_advisory_unlock(7)
+		ALTER MATERIALIZED VIEW above RENAME TO top; REFRESH MATERIALIZED VIEW top WITH NO DATA
+		TABLE top
+		DROP MATERIALIZED VIEW top
+		VACUUM FULL listed
+		REINDEX TABLE listed
+		TABLE listed ORDER BY 1`)...)
+	w.same("REFRESH MATERIALIZED VIEW listed", "SELECT title FROM listed WHERE id = 1")
+	w.cluster.refused("CREATE MATERIALIZED VIEW partial AS TABLE seats", "CREATE MATERIALIZED VIEW partial AS TABLE seats WITH NO DATA",
+		"SELECT zoneproof.shard_table('shows', 'id')", "CREATE OR REPLACE VIEW named AS SELECT id FROM seats",
+		"CREATE UNLOGGED MATERIALIZED VIEW partial AS SELECT 1",
+		"DO $$BEGIN EXECUTE 'CREATE TEMP TABLE pg_temp.pg_temp_1_2 ' || '(tid pg_catalog.tid)'; END$$; COMMIT")
+	if len(w.cluster.must("SELECT FROM zoneproof.shards()")) > 1 {
+		w.cluster.refused("CREATE MATERIALIZED VIEW partial AS SELECT stored.sold()",
+			"BEGIN; CREATE TABLE partial (); REFRESH MATERIALIZED VIEW CONCURRENTLY listed; COMMIT")
+	}
+	w.each("TABLE partial")
+
+	w.cluster.must("SELECT pg_advisory_lock(7)")
+	w.cluster.refused("DO $$BEGIN EXECUTE 'SELECT ' || 'pg_try_advisory_xact_lock(7)'; END$$", "DO $$BEGIN EXECUTE 'SELECT ' || 'pg_advisory_xact_lock(8)'; END$$")
+	w.cluster.must("SELECT pg_advisory_unlock(7)")
 }

@@ -135,7 +135,7 @@ func (col column) unnest(array string) string {
 	return value
 }
 
-// probeSQL describes the columns of a query without running it. COALESCE gives a domain's base type.
+// probeSQL describes the columns of a query without planning it, since only shard 0 could open a materialized view. COALESCE gives a domain's base type.
 const (
 	probeSQL = `SELECT t.oid, pg_catalog.format_type(t.oid, -1),
 	CASE WHEN t.typcollation OPERATOR(pg_catalog.<>) 0 THEN v.collation_name END,
@@ -143,7 +143,7 @@ const (
 	t.typtype OPERATOR(pg_catalog.=) 'p' OR t.oid OPERATOR(pg_catalog.<) 16384 AND t.typname OPERATOR(pg_catalog.~) '^_?reg',
 	(SELECT pg_catalog.bool_and(datlocprovider OPERATOR(pg_catalog.=) 'b') FROM pg_catalog.pg_database), ` + inexactSQL + `,
 	CASE WHEN v.own OPERATOR(pg_catalog.<>) v.type THEN ` + domainSQL + ` END
-FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (%[2]s) AS q (%[3]s) LIMIT 0) AS q ON true,
+FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (SELECT * FROM (%[2]s) AS q (%[3]s) LIMIT 0) AS q WHERE false LIMIT 0) AS q ON true,
 	LATERAL (VALUES %[4]s) AS v (n, type, own, collation_name), pg_catalog.pg_type AS t
 WHERE t.oid OPERATOR(pg_catalog.=) v.type::pg_catalog.oid ORDER BY v.n`
 	probeRow = `(%d, pg_catalog.pg_typeof(COALESCE(q.%[2]s, NULL)), pg_catalog.pg_typeof(q.%[2]s), pg_catalog.pg_collation_for(q.%[2]s::pg_catalog.text))`

@@ -45,7 +45,7 @@ func (l lockUses) noteAdvisoryLock(name string) {
 	case sessionLocks[name]:
 		l.Refuse(errSessionLock)
 	case strings.Contains(name, "advisory_xact_lock") || name == unlockAll:
-		l.Add(effect.TransactionLock)
+		l.Add(effect.TransactionLock, effect.NamesLock)
 	}
 }
 

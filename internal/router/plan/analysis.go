@@ -109,6 +109,9 @@ func (a *analysis) query(node *pg.Node, outer *confine.Namespace) confine.RowSou
 	case *pg.Node_DoStmt:
 		a.code.do(n.DoStmt)
 		return confine.RowSource{}
+	case *pg.Node_RefreshMatViewStmt:
+		a.refresh()
+		return confine.RowSource{}
 	}
 	a.walk(confine.NewLevel(outer), node)
 	return confine.RowSource{}

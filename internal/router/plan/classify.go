@@ -48,6 +48,8 @@ func classify(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		return planExecute(stmt)
 	case *pg.CallStmt:
 		return analyze(n, s, Plan{Kind: Call, Tag: "CALL", Effects: effect.Of(effect.Opaque)}, node)
+	case *pg.RefreshMatViewStmt:
+		return analyze(n, s, Plan{Kind: Call, Tag: "REFRESH MATERIALIZED VIEW", Effects: effect.Of(effect.Opaque, effect.Writes)}, node)
 	case *pg.DoStmt:
 		return planDo(n, s, node)
 	case *pg.LockStmt:

@@ -103,7 +103,6 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			SELECT 1 INTO TEMP x UNION SELECT 2
 			EXPLAIN CREATE TABLE x AS SELECT 1
 			SELECT 1 UNION SELECT 2 INTO x
-			CREATE MATERIALIZED VIEW m AS SELECT 1
 			SELECT lastval()
 			SELECT zoneproof.shard_table(relname, 'k') FROM pg_class
 			SELECT zoneproof.switchover($1)

@@ -35,7 +35,7 @@ var refusedStatements = []struct {
 	err   error
 }{
 	{terse.SetOf(`ListenStmt NotifyStmt`), errNotify},
-	{terse.SetOf(`CreateTableAsStmt RefreshMatViewStmt`), errTableFromQuery},
+	{terse.SetOf(`CreateTableAsStmt`), errTableFromQuery},
 	{terse.SetOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
 		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},
 	{terse.SetOf(`RuleStmt`), sqlerr.Unsupported("a rule", "It could send rows to a table on another shard. Use a trigger.")},

@@ -16,7 +16,7 @@ var (
 		"Give the setting's name, and whether the change is local, as literals. Use RESET as a statement of its own.")
 	errSeed           = sqlerr.Unsupported("seeding random()", "Make repeatable random numbers in the application.")
 	errPrepare        = sqlerr.Unsupported("PREPARE, EXECUTE or DEALLOCATE inside a function", "Send it as a statement of its own.")
-	errTableFromQuery = sqlerr.Unsupported("a materialized view, or making a table from a query inside another statement,",
+	errTableFromQuery = sqlerr.Unsupported("making a table from a query inside another statement",
 		"Send CREATE TABLE AS as a statement of its own.")
 	errNotify       = sqlerr.Unsupported("LISTEN or NOTIFY", "Poll a table, or read the change stream.")
 	errConcurrently = sqlerr.Unsupported("CONCURRENTLY in this statement", "Run the statement without it.")

@@ -281,7 +281,7 @@ func (a *analysis) columnsAtHand(table *catalog.Relation) []confine.Column {
 // codeStatement leaves DDL to the shard, which refuses it.
 func (f *frame) codeStatement(a *analysis, node *pg.Node, n *confine.Namespace) confine.RowSource {
 	switch stmt := ast.Unwrap(node).(type) {
-	case *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.DoStmt:
+	case *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.DoStmt, *pg.RefreshMatViewStmt:
 		return a.query(node, n)
 	case *pg.CallStmt:
 		a.query(node, n)

@@ -10,12 +10,13 @@ import (
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/deparser"
+	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/sqlerr"
 )
 
-// FromQuery is a CREATE TABLE AS or a SELECT INTO that stores rows. It runs as two statements: DDL that makes
-// the empty table on every shard, and an INSERT of the query. See journal/decisions/tables-from-queries.md.
+// FromQuery is a CREATE TABLE AS, a SELECT INTO or a CREATE MATERIALIZED VIEW that stores rows. It runs as two statements: DDL that
+// makes the empty table on every shard, and an INSERT of the query, or a REFRESH. See journal/decisions/tables-from-queries.md.
 type FromQuery struct{ stmt *pg.CreateTableAsStmt }
 
 // FromQuery returns nil for any other statement.
@@ -24,13 +25,13 @@ func (p *Plan) FromQuery() *FromQuery { return p.placement.fromQuery }
 // planFromQuery returns neither a plan nor an error unless the statement makes a table from a query.
 func planFromQuery(n naming.Names, node proto.Message) (*Plan, error) {
 	stmt := asCreateTable(node)
-	if stmt.GetObjtype() != pg.ObjectType_OBJECT_TABLE {
+	if stmt == nil {
 		return nil, nil
 	}
 	if stmt.GetQuery().GetSelectStmt() == nil {
 		return nil, sqlerr.Unsupported("CREATE TABLE AS EXECUTE", "Write the query in its place.")
 	}
-	if table := stmt.GetInto().GetRel(); table.GetRelpersistence() == unlogged { // only SELECT INTO has got past planLogged
+	if table := stmt.GetInto().GetRel(); table.GetRelpersistence() == unlogged && !isView(stmt) { // only SELECT INTO has got past planLogged
 		table.Relpersistence = "p"
 	}
 	if err := cmp.Or(checkPath(n), checkDefinition(stmt)); err != nil {
@@ -75,6 +76,16 @@ func (f *FromQuery) Table() ast.Name {
 	return ast.Name{Schema: f.stmt.GetInto().GetRel().GetSchemaname(), Name: f.stmt.GetInto().GetRel().GetRelname()}
 }
 
+func isView(stmt *pg.CreateTableAsStmt) bool { return stmt.GetObjtype() == pg.ObjectType_OBJECT_MATVIEW }
+
+// IsView reports whether it makes a materialized view.
+func (f *FromQuery) IsView() bool { return isView(f.stmt) }
+
+// refresh notes a REFRESH MATERIALIZED VIEW. Routers don't have the view's query, so it counts as dynamic SQL, and may read the clock in any way.
+func (a *analysis) refresh() {
+	a.Add(effect.Dynamic, effect.Undeclarable, effect.HiddenClock, effect.CodeWrites, effect.Unsharded)
+}
+
 // IfNotExists reports whether the statement says so.
 func (f *FromQuery) IfNotExists() bool { return f.stmt.GetIfNotExists() }
 
@@ -85,6 +96,10 @@ func (f *FromQuery) In(schema string) (create, fill string, _ error) {
 	create, err := deparser.Deparse(&pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: stmt}})
 	if err != nil {
 		return "", "", err
+	}
+	if f.IsView() {
+		fill, err = deparser.Deparse(&pg.Node{Node: &pg.Node_RefreshMatViewStmt{RefreshMatViewStmt: &pg.RefreshMatViewStmt{Relation: stmt.GetInto().GetRel()}}})
+		return create, fill, err
 	}
 	// A WITH that writes must be at the top.
 	query := stmt.GetQuery().GetSelectStmt()

@@ -26,7 +26,7 @@ func planLogged(sql string, stmt proto.Message) *Plan {
 			erased = secondWord(sql)
 		}
 	case *pg.CreateTableAsStmt:
-		if stmt.GetInto().GetRel().GetRelpersistence() == unlogged {
+		if stmt.GetInto().GetRel().GetRelpersistence() == unlogged && !isView(stmt) {
 			erased = secondWord(sql)
 		}
 	case *pg.AlterTableStmt:

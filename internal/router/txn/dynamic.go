@@ -10,6 +10,8 @@ type dynamicHost struct{ *Coordinator }
 
 func (h dynamicHost) OfProcess(sql string) string { return h.Tx.OfProcess(sql) }
 
+func (h dynamicHost) HoldsLocks() bool { return h.Locks.Held() }
+
 func (h dynamicHost) Confine(now bool) error {
 	h.Tx.confined = h.Tx.confined || now
 	if h.Tx.confined && (h.Tx.UsesOtherThan(0) || h.Tx.spanning.deferred != nil) {

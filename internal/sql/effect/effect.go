@@ -34,6 +34,8 @@ const (
 	PrefersHome
 	// OneShard is anything that rules out running on several shards.
 	OneShard
+	// NamesLock joins [TransactionLock] where a router has seen the call.
+	NamesLock
 	// Defines is DDL in code, which the shard refuses unless the whole statement runs as DDL.
 	Defines
 	// CodeWrites is for code that writes or locks rows.

@@ -61,13 +61,20 @@ BEGIN
         'numbered', numbered, 'ticking', ticking, 'called', nullif(jsonb_strip_nulls(called), '{}'), 'sequences', zoneproof.drawn_sequences(relation));
 END $$;
 
--- Whether a view depends, at any depth, on a sharded or a reference table.
+-- The relations that a view's query reads, at any depth. Reading a materialized view runs no query.
+CREATE OR REPLACE FUNCTION zoneproof.sources_of(view oid) RETURNS SETOF oid
+LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY WITH RECURSIVE read (id) AS (
+        SELECT view UNION SELECT under FROM read, zoneproof.read_by_rules(id) AS under WHERE id = view OR (SELECT relkind <> 'm' FROM pg_class WHERE oid = id))
+    TABLE read;
+END $$;
+
+-- Whether one of those is a sharded or a reference table.
 CREATE OR REPLACE FUNCTION zoneproof.reads_sharded(view oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN EXISTS (
-        WITH RECURSIVE read (id) AS (SELECT view UNION SELECT under FROM read, zoneproof.read_by_rules(id) AS under)
-        SELECT FROM read WHERE (SELECT key IS NOT NULL OR copied FROM zoneproof.placements WHERE relid = id));
+    RETURN EXISTS (SELECT FROM zoneproof.sources_of(view) AS id WHERE (SELECT key IS NOT NULL OR copied FROM zoneproof.placements WHERE relid = id));
 END $$;
 
 -- In the JSON form of catalog.Relation, but for its name.
@@ -109,13 +116,13 @@ BEGIN
         document := document || zoneproof.describe_copy(relation);
     ELSIF kind = 'S' THEN
         document := document || jsonb_build_object('stride', (SELECT increment FROM zoneproof.interleaved WHERE relid = relation));
-    ELSIF kind IN ('v', 'm') AND zoneproof.reads_sharded(relation) THEN
-        document := document || '{"reads_sharded": true}' || CASE kind WHEN 'm' THEN '{}' ELSE jsonb_build_object(
+    ELSIF kind = 'v' AND zoneproof.reads_sharded(relation) THEN
+        document := document || '{"reads_sharded": true}' || jsonb_build_object(
             'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = relation AND events = 'siud'), 'owner', pg_get_userbyid(owner),
             'hooks', (SELECT jsonb_agg(jsonb_build_object('on', 's', 'sql', sql) ORDER BY sql) FROM ( -- what its definition doesn't show
                 SELECT sql FROM pg_rewrite, zoneproof.operator_uses(tableoid, oid) AS sql WHERE ev_class = relation
                 UNION ALL
-                SELECT hook ->> 'sql' FROM jsonb_array_elements(hooks) AS hook WHERE hook ->> 'sql' = 'SELECT zoneproof.checks_clock()') AS unseen (sql))) END;
+                SELECT hook ->> 'sql' FROM jsonb_array_elements(hooks) AS hook WHERE hook ->> 'sql' = 'SELECT zoneproof.checks_clock()') AS unseen (sql)));
     ELSIF EXISTS (SELECT FROM zoneproof.global_indexes WHERE relid = relation) THEN
         document := document || jsonb_build_object('indexes', (
             SELECT jsonb_agg(jsonb_build_object('id', id, 'column', attname, 'type', key_type, 'ready', ready) ORDER BY id)

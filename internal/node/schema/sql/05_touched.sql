@@ -207,14 +207,14 @@ END $$;
 -- A part of a relation no longer tells whose it was, but the locks do.
 CREATE OR REPLACE FUNCTION zoneproof.touch_dropped() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET debug_print_rewritten = off SET debug_print_plan = off AS $$
 BEGIN
     IF NOT (SELECT permitted AND repair IS NULL FROM zoneproof.ddl) THEN
         RETURN;
     END IF;
     UPDATE zoneproof.uniques SET dropped = true WHERE indexid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index'));
     IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE CASE object_type WHEN 'type' THEN original OR normal ELSE object_type NOT IN (
-        'table', 'table column', 'table constraint', 'toast table', 'default value', 'index', 'sequence', 'view', 'rule', 'policy', 'trigger',
+        'table', 'table column', 'table constraint', 'toast table', 'default value', 'index', 'sequence', 'view', 'materialized view', 'rule', 'policy', 'trigger',
         'statistics object', 'function', 'procedure') END)
     THEN
         PERFORM zoneproof.touch_everything();

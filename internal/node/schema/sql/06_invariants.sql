@@ -135,8 +135,13 @@ BEGIN
     IF copies OR zoneproof.doubts_copies() THEN
         PERFORM zoneproof.keep_copies();
     END IF;
-    FOR c IN SELECT id AS oid, (SELECT relpersistence FROM pg_class WHERE oid = id) FROM unnest(ids) AS id ORDER BY id::regclass::text COLLATE "C" LOOP
-        IF c.relpersistence <> 'p' THEN
+    FOR c IN
+        SELECT id AS oid, (SELECT relpersistence FROM pg_class WHERE oid = id), (SELECT relkind FROM pg_class WHERE oid = id)
+        FROM unnest(ids) AS id ORDER BY id::regclass::text COLLATE "C"
+    LOOP
+        IF c.relkind = 'm' THEN
+            PERFORM zoneproof.verify_materialized(c.oid);
+        ELSIF c.relpersistence <> 'p' THEN
             PERFORM zoneproof.refuse(format('%s must be logged and permanent', name), 'Leave out TEMPORARY and UNLOGGED: no replica would hold the data.')
             FROM zoneproof.relations WHERE relid = c.oid AND NOT trusted;
         END IF;

@@ -146,7 +146,7 @@ BEGIN
     IF coalesce(current_setting('zoneproof.sharded_reads', true), '') = '' THEN
         PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true);
         -- Whatever else would bring a setting does so before they are weighed.
-        PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes,zoneproof.set_constraints}'::text[]) AS name;
+        PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes,zoneproof.set_constraints,zoneproof.asked_for_lock}'::text[]) AS name;
         PERFORM set_config('zoneproof.unwatched', current_setting('zoneproof.unwatched', true), true);
         FOR library IN SELECT DISTINCT probin FROM zoneproof.functions JOIN pg_proc USING (oid) WHERE probin IS NOT NULL LOOP
             EXECUTE format('LOAD %L', library);

@@ -1,6 +1,7 @@
 -- DDL runs only between the node's begin_ddl and end_ddl.
 --
 -- Their queries look objects up one by one. Each is planned once, and with an index, since the catalogs may grow meanwhile.
+-- Event triggers may fire under the watch of dynamic SQL, and keep their own queries from it.
 
 CREATE OR REPLACE FUNCTION zoneproof.begin_ddl(routed bigint, secret bytea) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
@@ -111,12 +112,14 @@ RETURN callers = '' AND NOT zoneproof.is_author()
     AND (tag = 'REINDEX' OR tag IN ('CREATE INDEX', 'DROP INDEX') AND current_query() ~* 'concurrently');
 
 CREATE OR REPLACE FUNCTION zoneproof.before_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET debug_print_rewritten = off SET debug_print_plan = off AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
-    IF zoneproof.is_superuser() OR zoneproof.maintains_indexes(tg_tag, callers) THEN
+    IF zoneproof.is_superuser() OR zoneproof.maintains_indexes(tg_tag, callers) OR zoneproof.refreshes_view(tg_tag, callers) THEN
         RETURN;
+    ELSIF tg_tag = 'REFRESH MATERIALIZED VIEW' THEN
+        PERFORM zoneproof.refuse('this REFRESH MATERIALIZED VIEW is not supported', 'Send it as a statement of its own.');
     END IF;
     PERFORM zoneproof.require_permit(callers);
     IF tg_tag IN ('ALTER TYPE', 'ALTER TABLE') AND zoneproof.own_current_query() ~* '\m(drop|rename)\M' THEN
@@ -124,7 +127,9 @@ BEGIN
     END IF;
     PERFORM zoneproof.lift_triggers(nullif(current_setting('zoneproof.altered', true), '')::jsonb) WHERE tg_tag = 'ALTER TABLE' AND callers = '';
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') AND zoneproof.shard_count() > 1
-        AND NOT (tg_tag = 'CREATE TABLE AS' AND callers = '' AND zoneproof.own_current_query() LIKE '% WITH NO DATA') THEN -- as routers spell it
+        AND NOT (tg_tag <> 'SELECT INTO' AND callers = '' AND zoneproof.own_current_query() LIKE '% WITH NO DATA') -- as routers spell it
+        AND NOT (tg_tag = 'CREATE MATERIALIZED VIEW' AND callers <> '') -- see verify_materialized
+    THEN
         PERFORM zoneproof.refuse(format('%s would run its query on each shard alone', tg_tag),
             'Use CREATE TABLE, then INSERT.');
     ELSIF tg_tag IN ('ALTER SEQUENCE', 'ALTER TABLE') AND zoneproof.this_shard() <> 0 THEN
@@ -135,7 +140,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.after_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET debug_print_rewritten = off SET debug_print_plan = off AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
@@ -143,6 +148,8 @@ BEGIN
         PERFORM zoneproof.touch_later() WHERE strpos(callers, 'function zoneproof.') = 0 AND tg_tag <> 'REINDEX';
     ELSIF zoneproof.maintains_indexes(tg_tag, callers) THEN
         PERFORM zoneproof.leave_unfinished(tg_tag);
+    ELSIF zoneproof.refreshes_view(tg_tag, callers) THEN
+        RETURN;
     ELSIF callers = '' OR zoneproof.note_block_ddl(callers) THEN
         PERFORM zoneproof.set_config('zoneproof.new_uniques', '', true) WHERE callers <> '';
         PERFORM zoneproof.touch_named(), zoneproof.repair_tables();

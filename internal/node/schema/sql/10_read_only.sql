@@ -14,7 +14,7 @@ END $$;
 
 -- A build can't begin read-only, but it can go on so. That goes for a move's too, whose planning runs the code of the table's statistics.
 CREATE OR REPLACE FUNCTION zoneproof.confine_build() RETURNS event_trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET debug_print_rewritten = off SET debug_print_plan = off AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN

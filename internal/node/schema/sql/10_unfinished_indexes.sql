@@ -3,6 +3,18 @@
 CREATE OR REPLACE FUNCTION zoneproof.stays_unfinished() RETURNS boolean
 RETURN zoneproof.own_current_query() ~ '\n-- zoneproof: unfinished$';
 
+-- LOCK can't name a materialized view, so that gets a command which takes the same lock and changes nothing.
+CREATE OR REPLACE FUNCTION zoneproof.lock_indexed(indexed regclass, exclusively boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+BEGIN
+    EXECUTE (SELECT CASE
+        WHEN relkind IS DISTINCT FROM 'm' THEN format('LOCK ONLY %s IN %s EXCLUSIVE MODE', indexed, CASE WHEN exclusively THEN 'ACCESS' ELSE 'SHARE UPDATE' END)
+        WHEN exclusively THEN format('ALTER MATERIALIZED VIEW %s OWNER TO %s', indexed, relowner::regrole)
+        ELSE format('COMMENT ON MATERIALIZED VIEW %s IS %L', indexed, obj_description(indexed, 'pg_class')) END
+    FROM (SELECT) AS one LEFT JOIN pg_class ON oid = indexed);
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.lock_indexed FROM PUBLIC;
+
 -- Keeps an index on shard 0 invalid while a router builds or drops it on the others. This runs in
 -- the statement's last transaction. No concurrent build sets indcheckxmin, so that marks a whole one.
 CREATE OR REPLACE FUNCTION zoneproof.leave_unfinished(tag text) RETURNS void
@@ -31,7 +43,7 @@ DECLARE
     indexed regclass := (SELECT indrelid FROM pg_index WHERE indexrelid = built::oid);
 BEGIN
     IF zoneproof.require_node(secret) AND indexed IS NOT NULL THEN
-        EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
+        PERFORM zoneproof.lock_indexed(indexed, exclusively => false);
         UPDATE pg_index SET indcheckxmin = true WHERE indexrelid = built::oid AND indisready AND NOT indisvalid;
     END IF;
 END $$;
@@ -47,7 +59,7 @@ BEGIN
     IF indexed IS NULL THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of index %s', target);
     END IF;
-    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
+    PERFORM zoneproof.lock_indexed(indexed, exclusively => false);
     UPDATE pg_index SET indisvalid = true, indcheckxmin = indisvalid AND indcheckxmin
     WHERE indexrelid = target AND indisready AND (indisvalid OR indcheckxmin);
     IF NOT FOUND THEN
@@ -71,7 +83,7 @@ DECLARE
 BEGIN
     PERFORM zoneproof.require_direct_call();
     IF indexed IS NOT NULL THEN
-        EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
+        PERFORM zoneproof.lock_indexed(indexed, exclusively => false);
         UPDATE pg_index SET indisvalid = false, indcheckxmin = NOT indcheckxmin WHERE indexrelid = target AND indisvalid AND xmin = seen;
         UPDATE pg_class SET relhasindex = true WHERE oid = indexed AND FOUND; -- so that its queries are planned again
     END IF;
@@ -94,7 +106,7 @@ BEGIN
     FOR unfinished IN
         WITH RECURSIVE family (member) AS (SELECT target UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member)
         SELECT indexrelid, indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE indislive AND NOT indisvalid AND relkind = 'r' AND CASE scope
+        WHERE indislive AND NOT indisvalid AND relkind IN ('r', 'm') AND CASE scope
                 WHEN 'table' THEN NOT indisunique AND indrelid IN (TABLE family)
                 WHEN 'all tables' THEN NOT indisunique
                 WHEN 'schema' THEN relnamespace = target
@@ -104,7 +116,7 @@ BEGIN
                 OR scope = 'table' AND has_table_privilege(session_user, target, 'MAINTAIN'))
         ORDER BY indrelid
     LOOP
-        EXECUTE format('LOCK ONLY %s', unfinished.indrelid::regclass); -- a query may still use one whose drop was interrupted
+        PERFORM zoneproof.lock_indexed(unfinished.indrelid, exclusively => true); -- a query may still use one whose drop was interrupted
         UPDATE pg_index SET indislive = false, indisready = false WHERE indexrelid = unfinished.indexrelid AND NOT indisvalid;
         UPDATE pg_class SET relhasindex = true WHERE oid = unfinished.indrelid; -- so that all backends list its indexes again
     END LOOP;

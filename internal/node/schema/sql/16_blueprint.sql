@@ -49,7 +49,7 @@ RETURN concat((SELECT format('DO %L; COMMIT; BEGIN; SELECT zoneproof.require_unj
 CREATE OR REPLACE VIEW zoneproof.owned AS
 SELECT classid, objid, refobjid FROM pg_shdepend WHERE deptype = 'o' AND classid <> 'pg_default_acl'::regclass
 UNION ALL SELECT * FROM (
-    SELECT tableoid, oid, relowner FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S')
+    SELECT tableoid, oid, relowner FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'S')
     UNION ALL SELECT tableoid, oid, proowner FROM pg_proc
     UNION ALL SELECT tableoid, oid, nspowner FROM pg_namespace
     UNION ALL SELECT tableoid, oid, typowner FROM pg_type WHERE typtype IN ('d', 'e', 'r') OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')

@@ -11,6 +11,8 @@ const (
 	firstUserOID = 16384
 	setConfigOID = 2078
 	regclassOID  = 2205
+	// These bound the functions that take a transaction's advisory lock.
+	firstLockOID, lastLockOID = 3089, 3096
 	// datumBytes are printed for an integer of any size.
 	datumBytes = 8
 	// A set of columns counts from that of the last system column.

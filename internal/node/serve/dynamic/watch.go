@@ -104,6 +104,11 @@ func (w *Watch) MaySetSequence() bool {
 	return slices.ContainsFunc(setvalOIDs, func(oid uint32) bool { return w.findings.Objects.has[oid] })
 }
 
+// AsksForLock reports whether some tree calls pg_advisory_xact_lock or its like.
+func (w *Watch) AsksForLock() bool {
+	return slices.ContainsFunc(w.findings.Objects.items, func(oid uint32) bool { return firstLockOID <= oid && oid <= lastLockOID })
+}
+
 // SetsConstraints reports whether some tree is of SET CONSTRAINTS, which then holds on this shard alone.
 func (w *Watch) SetsConstraints() bool { return w.setsConstraints }
 

@@ -39,7 +39,7 @@ var (
 	}
 	// ErrBothKinds spares a session a wait for itself, since each kind is on another backend.
 	ErrBothKinds = pgmsg.Unsupported("holding advisory locks of the session and of a transaction at once is not supported",
-		"Use one kind, or use two connections. Dynamic SQL counts as a transaction's lock, since it might take one.")
+		"Use one kind, or use two connections. Dynamic SQL counts as a transaction's lock, unless the session's came first.")
 	// That backend can't see what the transaction has defined.
 	errLockAfterDDL = pgmsg.Unsupported("a session's advisory lock whose statement reads the catalogs is not supported after DDL in the same transaction",
 		"Read the value first, and pass it as a literal or a parameter.")

@@ -23,6 +23,10 @@ const givenSQL = `SELECT pg_catalog.lower(name), pg_catalog.current_setting(name
 	SELECT name FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
 	UNION (SELECT pg_catalog.unnest($names::pg_catalog.text[]) EXCEPT SELECT name FROM pg_catalog.pg_settings)) AS given`
 
+// notesSQL reads what the shard has noted of the statement.
+const notesSQL = `SELECT pg_catalog.current_setting('zoneproof.settings_growth', true), pg_catalog.current_setting('zoneproof.set_constraints', true),
+	pg_catalog.current_setting('zoneproof.asked_for_lock', true)`
+
 // heldCursorsSQL finds only those of code, since the router keeps the client's own.
 const heldCursorsSQL = "SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"
 
@@ -77,6 +81,8 @@ type Host interface {
 	OfProcess(sql string) string
 	// Confine is told whether a statement may run SET CONSTRAINTS. It fails if one has, and another shard than 0 is in use.
 	Confine(now bool) error
+	// HoldsLocks reports whether the session has advisory locks.
+	HoldsLocks() bool
 	// Reach sends what is pending, and reports whether shard 0 has an open part. Examine runs steps on that.
 	Reach() (open bool, err error)
 	Examine(steps []wire.Step) (pgmsg.Answers, error)
@@ -179,13 +185,15 @@ func (g *Guard) CheckDynamic() error {
 	count := wire.QuietStep(g.host.OfProcess(advisory.CountSQL))
 	steps := []wire.Step{
 		count, wire.QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), count,
-		wire.QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true), pg_catalog.current_setting('zoneproof.set_constraints', true)"),
+		wire.QuietStep(notesSQL),
 		wire.QuietStep(heldCursorsSQL),
 		wire.QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
 	output, err := g.host.Examine(steps)
 	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {
 		err = errDynamicLock
+	} else if err == nil && g.host.HoldsLocks() && (string(rows[0][0]) != "0" || string(rows[3][2]) == "on") {
+		err = advisory.ErrBothKinds
 	} else if err == nil && string(rows[4][0]) == "t" {
 		err = plan.ErrHoldInCode
 	} else if err == nil {

@@ -54,7 +54,7 @@ func (s Runner) createFromQuery(f *plan.FromQuery, client wire.Step) error {
 		if !slices.Contains([]string{"warning", "error"}, lexer.LowerASCII(s.Settings().Get("client_min_messages", "notice"))) {
 			s.Out.Notify(pgmsg.NewError("42P07", "relation \"%s\" already exists, skipping", table.Name))
 		}
-		s.Out.Tag("CREATE TABLE AS")
+		s.Out.Tag(terse.Choose(f.IsView(), "CREATE MATERIALIZED VIEW", "CREATE TABLE AS"))
 		return nil
 	}
 	create, fill, err := f.In(schema)
@@ -89,6 +89,9 @@ func (s Runner) fill(f *plan.FromQuery, table ast.Name, sql string, client wire.
 			return err
 		}
 	}
+	if f.IsView() {
+		return s.refresh(table, sql)
+	}
 	if f.MayNameItsTable(sql) {
 		if err := s.refuseHiding(table); err != nil {
 			return err
@@ -97,6 +100,18 @@ func (s Runner) fill(f *plan.FromQuery, table ast.Name, sql string, client wire.
 	tag, err := s.runInstead(sql, client)
 	if err == nil {
 		s.Out.Tag("SELECT " + tag[len("INSERT 0 "):])
+	}
+	return err
+}
+
+// refresh fills a new materialized view, and counts its rows for the tag.
+func (s Runner) refresh(view ast.Name, sql string) error {
+	if _, err := s.runInstead(sql, wire.Step{}); err != nil {
+		return err
+	}
+	count, err := s.QueryCatalogs("SELECT pg_catalog.count(*) FROM "+pgsql.Qualified(view.Schema, view.Name))
+	if err == nil {
+		s.Out.Tag("SELECT " + string(count.First()))
 	}
 	return err
 }
