@@ -1,4 +1,4 @@
-# `CREATE TABLE AS` and `UNLOGGED`
+# `CREATE TABLE AS`, `UNLOGGED` and materialized views
 
 **The problem.** Real programs were tried on 0.3.1. River, Synapse and pgmq stopped at `CREATE UNLOGGED TABLE`, and golang-migrate's tests at `CREATE TABLE AS`, with nothing sharded.
 
@@ -27,7 +27,27 @@ Two statements differ from one in three ways:
 | `SET LOGGED` from the event trigger | Not built. It would reach `DO` blocks too, but an unlogged file would exist meanwhile, which rewinds have tripped over. |
 | **Blank the word in the text** | Kept. Errors keep their positions, and shards still refuse anything unlogged. |
 
-## Not done
+## Materialized views
 
-Materialized views. `REFRESH` changes shard 0's catalog alone, its concurrent form uses a temporary table and so can't be prepared, and dumps, joins and kept answers must all learn of them.
-Nothing here was timed.
+Five published schemas stopped at one. A view is made as a table from a query is: empty on all shards, and then filled, by a `REFRESH` on shard 0.
+It stays unpopulated on the others, so a read that reaches the wrong shard is an error.
+
+| `REFRESH` runs as | Result |
+|---|---|
+| DDL, with `WITH NO DATA` on the other shards | Not built. It would hold the lock of all DDL for as long as its query runs, and raise the catalog's version. It could never be concurrent, since DDL is prepared. |
+| A statement whose query the router reads from the catalog | Not built. It spares 15 ms, but functions run there under another role and search path, and each shard would need a second guard. |
+| **Dynamic SQL on shard 0** | Kept. The watch refuses any use of a sharded table, at any depth. The backend is then discarded, and its temporary schema with it. It works in triggers too. |
+
+It changes only a file's number and `relispopulated`, which no router holds and no fingerprint covers. A shard allows it only under the watch, along with the three
+statements that the concurrent form runs on its temporary tables. The read cache sees a commit to `pg_class`, or to the view's file.
+
+**Still refused.** PostgreSQL can't prepare a transaction that has used a temporary table, even in a savepoint that was rolled back. Running the plain form in its place would lock readers out.
+
+**Found on the way.**
+
+- Migration tools hold a session's advisory lock, beside which all dynamic SQL was refused, in case it took a transaction's. Now it is refused only once it has asked for one.
+  If it waits for its own session's key, the search for deadlocks ends that with 40P01.
+- A merged query's probe of its inputs' types opened the view on any shard. It now plans no scan.
+- `LOCK` can't name a materialized view, so a concurrent build of its index takes the lock by a `COMMENT` that changes nothing.
+
+**Not done.** The watch doesn't judge the view's own query, only its locks and scans and the functions that it calls. So a view of `pg_class.reltuples` has shard 0's figures. Nothing here was timed.
