@@ -76,7 +76,9 @@ func (f *FromQuery) Table() ast.Name {
 	return ast.Name{Schema: f.stmt.GetInto().GetRel().GetSchemaname(), Name: f.stmt.GetInto().GetRel().GetRelname()}
 }
 
-func isView(stmt *pg.CreateTableAsStmt) bool { return stmt.GetObjtype() == pg.ObjectType_OBJECT_MATVIEW }
+func isView(stmt *pg.CreateTableAsStmt) bool {
+	return stmt.GetObjtype() == pg.ObjectType_OBJECT_MATVIEW
+}
 
 // IsView reports whether it makes a materialized view.
 func (f *FromQuery) IsView() bool { return isView(f.stmt) }

@@ -190,23 +190,34 @@ func (g *Guard) CheckDynamic() error {
 		wire.QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
 	output, err := g.host.Examine(steps)
-	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {
-		err = errDynamicLock
-	} else if err == nil && g.host.HoldsLocks() && (string(rows[0][0]) != "0" || string(rows[3][2]) == "on") {
-		err = advisory.ErrBothKinds
-	} else if err == nil && string(rows[4][0]) == "t" {
-		err = plan.ErrHoldInCode
-	} else if err == nil {
-		if err = g.compareSettings(rows[5:]); err == nil && hidesCustom(rows[3][0]) {
-			err = errDynamicSet("a custom setting")
-		} else if err == nil && string(rows[3][1]) == "on" {
-			err = g.host.Confine(true)
-		}
+	if err == nil {
+		err = g.judge(output.Rows())
 	}
 	if err != nil {
 		g.host.Output().RetractTag()
 	}
 	return err
+}
+
+// judge takes the rows of the steps of CheckDynamic.
+func (g *Guard) judge(rows [][][]byte) error {
+	switch {
+	case !bytes.Equal(rows[0][0], rows[2][0]):
+		return errDynamicLock
+	case g.host.HoldsLocks() && (string(rows[0][0]) != "0" || string(rows[3][2]) == "on"):
+		return advisory.ErrBothKinds
+	case string(rows[4][0]) == "t":
+		return plan.ErrHoldInCode
+	}
+	switch err := g.compareSettings(rows[5:]); {
+	case err != nil:
+		return err
+	case hidesCustom(rows[3][0]):
+		return errDynamicSet("a custom setting")
+	case string(rows[3][1]) == "on":
+		return g.host.Confine(true)
+	}
+	return nil
 }
 
 // compareSettings refuses a backend's settings, as names and values, unless they are the session's.

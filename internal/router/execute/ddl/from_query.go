@@ -109,7 +109,7 @@ func (s Runner) refresh(view ast.Name, sql string) error {
 	if _, err := s.runInstead(sql, wire.Step{}); err != nil {
 		return err
 	}
-	count, err := s.QueryCatalogs("SELECT pg_catalog.count(*) FROM "+pgsql.Qualified(view.Schema, view.Name))
+	count, err := s.QueryCatalogs("SELECT pg_catalog.count(*) FROM " + pgsql.Qualified(view.Schema, view.Name))
 	if err == nil {
 		s.Out.Tag("SELECT " + string(count.First()))
 	}
