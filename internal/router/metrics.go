@@ -47,6 +47,10 @@ func (m *metrics) source(nodes *fleet.Fleet, ready func() error) observe.Source 
 				s.With("sqlstate", code).Counter("router_errors_total", "Errors that clients were sent.", count)
 			}
 			s.Gauge("router_lag_seconds", "How long pings to the quicker of the other zones take.", nodes.Lag().Seconds())
+			zones := nodes.Zones.Counts()
+			s.Counter("router_zone_reports_total", "Times that the router reported all of a zone's nodes silent.", zones.Reports)
+			s.Counter("router_zone_false_alarms_total", "Those after which the zone was heard again within a moment.", zones.FalseAlarms)
+			s.Gauge("router_zone_patience_seconds", "How long a silence must last to be reported, as far as recent ones have raised that.", zones.Earned.Seconds())
 			s.Gauge("router_buffer_used_ratio", "How full the failover buffer is.", nodes.BufferUsed())
 			for i := range nodes.Topology().Shards {
 				shard, s := nodes.Shard(i), s.With("shard", i)

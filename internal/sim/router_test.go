@@ -69,7 +69,7 @@ func (w *world) startRouter(zone topology.Zone) {
 	dir, store := w.store()
 	nodes := fleet.New(fleet.Config{Topology: store, Zone: zone, DataDir: dir, Dial: r.dial, Log: silent})
 	config := frontend.Config{Identity: identity, Cluster: nodes, Index: int(zone), Ready: func() error { return nil }, Log: silent}
-	config.Doors = &frontend.DoorConfig{Cluster: nodes, Now: time.Now, Fading: nodes.Fading, Hears: nodes.Hears}
+	config.Doors = &frontend.DoorConfig{Cluster: nodes, Now: time.Now, Fading: nodes.Fading, Hears: nodes.Hears, Zones: nodes.Zones}
 	w.running.Go(func() { nodes.Run(r.ctx) })
 	w.running.Go(func() {
 		frontend.Serve(serving, r.clients, config, session.NewServer(nodes, new(activity.Registry)).Serve)

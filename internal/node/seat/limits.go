@@ -14,6 +14,9 @@ import (
 	"zoneproof/internal/wal"
 )
 
+// lateTicks is the silence after which a peer's heartbeat is late.
+const lateTicks = 2
+
 // A standby must match its primary's postgres.Limits, and any seat may be the next
 // primary. So all three run with the highest that any of them is configured with.
 // Replicas restart in turn to get there, and the next failover puts it in force.

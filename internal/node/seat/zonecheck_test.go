@@ -2,7 +2,9 @@ package seat
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,47 +12,51 @@ import (
 	"zoneproof/internal/link"
 )
 
-func routerLink(t *testing.T, answers bool) *link.Conn {
+// mortalConn loses all that is written to it from some time on.
+type mortalConn struct {
+	net.Conn
+	dead *atomic.Bool
+}
+
+func (c mortalConn) Write(p []byte) (int, error) {
+	if c.dead.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func routerLink(t *testing.T, dead *atomic.Bool) *link.Conn {
 	near, far := net.Pipe()
-	node, router := link.New(near), link.New(far)
+	node, router := link.New(near), link.New(mortalConn{far, dead})
 	t.Cleanup(func() { _, _ = node.Close(), router.Close() })
 	go func() { _, _ = node.Receive() }()
-	if answers {
-		go func() { _, _ = router.Receive() }()
-	}
+	go func() { _, _ = router.Receive() }()
 	return node
 }
 
-// lostAt lists the ticks of a silence at which a zone counts as lost. Its routers may change meanwhile.
-func lostAt(t *testing.T, living *link.Conn, routers func(silence int) []*link.Conn) (ticks []int) {
-	var q zoneCheck
-	for silence := range 9 {
-		if q.zoneIsLost(silence, func() []*link.Conn { return routers(silence) }) {
-			ticks = append(ticks, silence)
-		}
-		if received, asked := q.received[living]; asked {
-			require.Eventually(t, func() bool { return living.Received() != received }, time.Minute, time.Millisecond)
-		}
-	}
-	return ticks
-}
-
-func TestAZoneIsLostOnlyIfItHasRoutersAndNoneAnswers(t *testing.T) {
-	silent, living := routerLink(t, false), routerLink(t, true)
-	zones := [][]*link.Conn{{silent}, {silent, living}, {}}
-	for zone, want := range [][]int{{4, 5, 6, 7, 8}, nil, nil} {
-		require.Equal(t, want, lostAt(t, living, func(int) []*link.Conn { return zones[zone] }), "zone %d", zone)
-	}
-}
-
-func TestARouterThatOutlivesItsPeerDelaysTheVerdictOrPreventsIt(t *testing.T) {
-	silent, living := routerLink(t, false), routerLink(t, true)
-	for lastAnswer, want := range map[int][]int{lateTicks: {5, 6, 7, 8}, lastTicks: nil} {
-		require.Equal(t, want, lostAt(t, living, func(silence int) []*link.Conn {
-			if silence <= lastAnswer {
-				return []*link.Conn{living}
+func TestARouterOfALostZoneIsEvictedOnlyOnceItIsSilentItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lost, later, never atomic.Bool
+		lost.Store(true)
+		routers := []*link.Conn{routerLink(t, &lost), routerLink(t, &later), routerLink(t, &never)}
+		var roll rollCall
+		evicted := map[*link.Conn]time.Duration{}
+		for at := time.Duration(0); at < 20*lateAnswer; at += verdictInterval {
+			later.Store(at > 2*lateAnswer)
+			absent, left := roll.call(func() []*link.Conn { return routers })
+			require.True(t, left)
+			for _, conn := range absent {
+				require.NotContains(t, evicted, conn)
+				evicted[conn] = at
 			}
-			return []*link.Conn{silent}
-		}))
-	}
+			time.Sleep(time.Second) // the node's own delays count for nothing
+		}
+		require.Equal(t, map[*link.Conn]time.Duration{routers[0]: lateAnswer, routers[1]: 4 * lateAnswer}, evicted)
+	})
+}
+
+func TestARollCallOfNoRoutersIsOver(t *testing.T) {
+	absent, left := new(rollCall).call(func() []*link.Conn { return nil })
+	require.Empty(t, absent)
+	require.False(t, left)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/admission"
@@ -34,6 +35,8 @@ type stream struct {
 	open   *wire.Open
 	// began is set while a request runs that began on a replica.
 	began freshness
+	// locks says that it holds a session's advisory locks.
+	locks bool
 	// came is when its Waited and Patience were true.
 	came time.Time
 	// wake says that something below mu has changed.
@@ -73,7 +76,10 @@ type stream struct {
 }
 
 func newStream(s *Server, p *peer, first *wire.Request) *stream {
-	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, came: time.Now(), wake: make(chan struct{}, 1)}
+	return &stream{
+		peer: p, server: s, id: first.Stream, open: first.Open, came: time.Now(), wake: make(chan struct{}, 1),
+		locks: first.Footprint == footprint.SessionLocks,
+	}
 }
 
 func (st *stream) run(request *wire.Request) {

@@ -53,6 +53,7 @@ type Stream struct {
 	// its outcome will end the stream.
 	outstanding, last bool
 	canceled          bool // the last request was
+	answered          bool // any reply has come
 	sent              waits.Moment
 	over              error
 	// leaves is when a read that may linger is due to be sent.
@@ -216,6 +217,7 @@ func (s *Stream) pop() (reply wire.Reply, _ error) {
 func (s *Stream) push(reply *wire.Reply) {
 	if s.outstanding {
 		s.land(reply)
+		s.answered = true
 		if len(s.replies) == 0 {
 			s.replies = s.firstReply[:0]
 		}
