@@ -5,6 +5,7 @@ import (
 	"net"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -13,6 +14,7 @@ import (
 	"zoneproof/internal/node/twophase"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
+	"zoneproof/internal/zoneloss"
 )
 
 // node is a model of the links and the status of package serve. Replicas serve no reads.
@@ -33,6 +35,7 @@ type peer struct {
 	node    *node
 	conn    *link.Conn
 	attempt uint64
+	report  atomic.Pointer[zoneloss.Report]
 	ctx     context.Context
 	// running has its streams, and settled is closed once those and earlier links' have ended.
 	running sync.WaitGroup
@@ -64,7 +67,7 @@ func (n *node) leads() *term {
 // serve announces a term and its orphans, until it ends.
 func (n *node) serve(t *term) {
 	defer n.publish(nil, replicaStatus)
-	status := wire.Status{Role: wire.Primary, Epoch: t.epoch, Admitting: true, Fences: t.fences.Generation(), Catalog: 1, Revision: schema.Revision}
+	status := wire.Status{Role: wire.Primary, Epoch: t.epoch, Admitting: true, InUse: true, Fences: t.fences.Generation(), Catalog: 1, Revision: schema.Revision}
 	for n.publish(t, status); chans.Sleep(t.ctx, 50*time.Millisecond); n.publish(t, status) {
 		status.Orphans = t.orphans()
 	}
@@ -87,9 +90,11 @@ func decoded[T any](frame link.Frame) (message T) {
 }
 
 // handle keeps the rules of wire.Hello.
-func (n *node) handle(ctx context.Context, raw net.Conn) {
+func (n *node) handle(ctx context.Context, raw net.Conn, from topology.Zone) {
 	ctx, end := context.WithCancel(ctx)
 	p := &peer{node: n, conn: link.New(raw), ctx: ctx, settled: make(chan struct{}), streams: map[wire.StreamID]*stream{}}
+	report := zoneloss.Report{From: n.world.topology.Zones[from]}
+	p.report.Store(new(report))
 	defer close(p.settled)
 	defer p.running.Wait()
 	defer end()
@@ -106,6 +111,9 @@ func (n *node) handle(ctx context.Context, raw net.Conn) {
 			if st := p.stream(decoded[wire.Cancel](frame).Stream); st != nil {
 				st.abort()
 			}
+		case wire.KindSilence:
+			report.Silent = decoded[wire.Silence](frame).Zone
+			p.report.Store(new(report))
 		case wire.KindCall:
 			call := decoded[wire.Call](frame)
 			n.world.spawn(func(context.Context) {

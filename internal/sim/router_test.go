@@ -42,6 +42,7 @@ func theCatalog(t *testing.T) *catalog.Catalog {
 type router struct {
 	*place
 	world   *world
+	zone    topology.Zone
 	clients listener
 	ctx     context.Context
 	// end is its death, and stop a SIGTERM.
@@ -63,7 +64,7 @@ func (w *world) newRouter(name string) *router {
 func (w *world) startRouter(zone topology.Zone) {
 	r := w.newRouter(topology.RouterName(int(zone)))
 	serving, stop := context.WithCancel(r.ctx)
-	r.stop = stop
+	r.zone, r.stop = zone, stop
 	identity, err := w.authority.Issue(r.name)
 	require.NoError(w.t, err)
 	dir, store := w.store()
@@ -111,11 +112,11 @@ func (r *router) dialNode(ctx context.Context, n *node) (net.Conn, error) {
 			return nil, ctx.Err()
 		}
 	}
-	ours, theirs := r.world.connect(route)
+	ours, theirs := r.world.connectEachWay(route, r.world.route(n.place, r.place))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodesEnds = append(r.nodesEnds, theirs)
-	r.world.spawn(func(ctx context.Context) { n.handle(ctx, theirs) })
+	r.world.spawn(func(ctx context.Context) { n.handle(ctx, theirs, r.zone) })
 	return ours, nil
 }
 

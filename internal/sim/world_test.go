@@ -53,7 +53,8 @@ type world struct {
 
 type trouble struct {
 	delay time.Duration
-	cut   bool
+	// A cut stops both directions, and mute only the one.
+	cut, mute bool
 }
 
 func newWorld(ctx context.Context, t *testing.T, seed uint64) *world {
@@ -128,7 +129,7 @@ func (w *world) route(a, b *place) route {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		there, back := w.trouble[[2]*place{a, b}], w.trouble[[2]*place{b, a}]
-		return 100*time.Microsecond + w.draw(100*time.Microsecond, 400) + there.delay + back.delay, !w.cut[a] && !w.cut[b] && !there.cut && !back.cut
+		return 100*time.Microsecond + w.draw(100*time.Microsecond, 400) + there.delay + back.delay, !w.cut[a] && !w.cut[b] && !there.cut && !back.cut && !there.mute
 	}
 }
 
