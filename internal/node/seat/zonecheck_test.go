@@ -2,6 +2,7 @@ package seat
 
 import (
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -40,18 +41,18 @@ func TestARouterOfALostZoneIsEvictedOnlyOnceItIsSilentItself(t *testing.T) {
 		lost.Store(true)
 		routers := []*link.Conn{routerLink(t, &lost), routerLink(t, &later), routerLink(t, &never)}
 		var roll rollCall
-		evicted := map[*link.Conn]time.Duration{}
+		evicted := map[int][]time.Duration{}
 		for at := time.Duration(0); at < 20*lateAnswer; at += verdictInterval {
 			later.Store(at > 2*lateAnswer)
 			absent, left := roll.call(func() []*link.Conn { return routers })
 			require.True(t, left)
 			for _, conn := range absent {
-				require.NotContains(t, evicted, conn)
-				evicted[conn] = at
+				router := slices.Index(routers, conn)
+				evicted[router] = append(evicted[router], at)
 			}
 			time.Sleep(time.Second) // the node's own delays count for nothing
 		}
-		require.Equal(t, map[*link.Conn]time.Duration{routers[0]: lateAnswer, routers[1]: 4 * lateAnswer}, evicted)
+		require.Equal(t, map[int][]time.Duration{0: {lateAnswer}, 1: {4 * lateAnswer}}, evicted)
 	})
 }
 
