@@ -23,6 +23,8 @@ const (
 	KindGone      Kind = 'g' // the body of this and the next two is a reason
 	KindElsewhere Kind = 'e'
 	KindRefused   Kind = 'r'
+	// KindNotifications is in logs, and between seats.
+	KindNotifications Kind = 'n'
 )
 
 const (

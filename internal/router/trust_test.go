@@ -115,20 +115,20 @@ func testGuards(t *testing.T, owner, guest *client) {
 // testStrangers lets one client leave all it can on the backends that another then gets.
 func testStrangers(t *testing.T, f fixture) {
 	const litter = `PREPARE left_behind AS SELECT 1; SELECT setseed(0.5), pg_advisory_lock(7), set_config('app.secret', 's', false);
-		SET work_mem = '1234kB'; LISTEN c; DECLARE c CURSOR WITH HOLD FOR SELECT 1`
+		SET work_mem = '1234kB'; DECLARE c CURSOR WITH HOLD FOR SELECT 1`
 	const traces = `SELECT current_setting('work_mem') = '1234kB' OR coalesce(current_setting('app.secret', true), '') <> ''
 		OR EXISTS (SELECT FROM pg_cursors WHERE name = 'c') OR EXISTS (SELECT pg_listening_channels())
 		OR EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory') FROM plain`
 	first, second := f.session(t, 0), f.session(t, 0)
 	first.must("INSERT INTO plain VALUES (1)")
 	randoms := map[string]bool{}
-	for _, end := range []string{"", "; INSERT INTO plain VALUES (2); DELETE FROM plain WHERE id = 2", "; SELECT 1/0", ""} {
+	for _, end := range []string{"", "; INSERT INTO plain VALUES (2); DELETE FROM plain WHERE id = 2", "; SELECT 1/0", "; LISTEN c", ""} {
 		got := first.do(query(dynamically(litter + end)))
 		assert.NotContains(t, got, "error 42P05", "the statement was still prepared")
 		randoms[second.must("SELECT random() FROM plain")] = true
 		assert.Equal(t, "f", second.must(traces))
 	}
-	assert.Len(t, randoms, 4)
+	assert.Len(t, randoms, 5)
 }
 
 // The owner replaces what a node calls, and sets what might weaken a commit (rule 18).

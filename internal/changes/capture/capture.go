@@ -93,6 +93,7 @@ func (c *Capture) Run(ctx context.Context) {
 	var dropping sync.WaitGroup
 	defer dropping.Wait()
 	dropping.Go(func() { c.dropSurplus(ctx) })
+	dropping.Go(func() { c.ageNotifications(ctx) })
 	own := &session{connect: c.Postgres.Connect} // a new one would take CPU from a failover's backlog
 	defer own.close()
 	for ctx.Err() == nil {

@@ -75,7 +75,9 @@ func (o *outlet) send(block changes.Block) error { return o.sendWith(block, nil)
 // sendWith is a sender.
 func (o *outlet) sendWith(block changes.Block, rest *io.SectionReader) error {
 	return o.write(func() error {
-		o.tip = changes.Tip{Through: block.Tip().Through, Tenure: block.Tip().Tenure}
+		if block.Kind() == changes.KindLines {
+			o.tip = changes.Tip{Through: block.Tip().Through, Tenure: block.Tip().Tenure}
+		}
 		_, err := o.writer.Write(block)
 		if err == nil && rest != nil {
 			_, err = o.writer.ReadFrom(rest)
@@ -91,6 +93,13 @@ func (o *outlet) passed(tenure owners.Tenure) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.tip.Tenure = max(o.tip.Tenure, tenure)
+}
+
+// reached has heartbeats tell of a position.
+func (o *outlet) reached(through changes.Position) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.tip.Through = through
 }
 
 // beat sends heartbeats until ctx ends or the returned function is called.

@@ -29,6 +29,8 @@ type peerRequest struct {
 	Heartbeats bool
 	// Era is the base of the last that the asker's log has. It would misplace the lines of another (rule 14). Earlier releases don't say.
 	Era *wal.LSN
+	// Notifications asks for those too. Earlier releases neither ask nor send any.
+	Notifications bool
 }
 
 // ask yields the blocks with which a peer answers, until an error.
@@ -62,7 +64,7 @@ func (t *term) watch(ctx context.Context, peer int) {
 			return err
 		})
 		hangUp()
-		t.board.update(func(v *view) { v.peers[peer].Epoch, v.peers[peer].Consumers = 0, 0 })
+		t.board.update(func(v *view) { v.peers[peer].Epoch, v.peers[peer].Consumers, v.peers[peer].Listeners = 0, 0, 0 })
 		if !chans.Sleep(ctx, pause) {
 			return
 		}
@@ -96,21 +98,31 @@ func (c *Capture) LeaderLacksSlot(ctx context.Context) bool {
 func (t *term) copyLog(ctx context.Context, peer int, replace bool) error {
 	v, _ := t.board.read()
 	tip, _ := t.log.Tip()
-	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads, Era: new(t.eras.Load().LastBase())}
+	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads, Era: new(t.eras.Load().LastBase()), Notifications: true}
 	if replace {
 		request.After = changes.Position{}
 	}
+	notifies, lacking := false, changes.Position{}
 	err := t.ask(ctx, peer, request, func(block changes.Block) error {
 		t.fed.Store(true)
 		switch through := block.Tip().Through; {
+		case block.Kind() == changes.KindNotifications:
+			if notifies = true; replace {
+				lacking = through
+				return nil
+			}
+			return t.copyNotifications(block)
 		case replace && through != changes.Position{}:
 			if replace = false; request.After.Before(tip.Through) {
 				t.Log.Warn("no peer retains the changes that follow this seat's log, so it takes a peer's instead", "tip", tip.Through)
 			}
 			tip = block.Tip()
+			defer t.log.ForgetNotifications(lacking)
 			return t.reset(tip)
 		case !replace && tip.Through.Before(through):
-			tip = block.Tip()
+			if tip = block.Tip(); !notifies {
+				t.log.ForgetNotifications(through)
+			}
 			return t.log.Append(block)
 		}
 		return nil
@@ -140,8 +152,16 @@ func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) err
 		if request.Heartbeats {
 			defer out.beat(ctx)()
 		}
-		return c.sendLog(ctx, out, c.within(eras, out.sendWith), request.After, false, func(grown <-chan struct{}) error {
-			if v, _ := c.board.read(); !v.awaited() && v.peers[peer].canDecode() && !request.Heartbeats {
+		read, send := c.log.Read, c.within(eras, out.sendWith)
+		if request.Notifications {
+			read, send = c.log.ReadWithNotifications, c.admitting(send)
+		}
+		reader, err := read(request.After)
+		if err != nil {
+			return err
+		}
+		return c.sendLog(ctx, out, send, reader, func(grown <-chan struct{}) error {
+			if v, _ := c.board.read(); !v.awaited() && !v.listened() && v.peers[peer].canDecode() && !request.Heartbeats {
 				chans.Sleep(ctx, relaxedPace)
 			}
 			chans.Await(ctx, grown)

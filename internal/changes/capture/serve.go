@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/changes/logfile"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 )
@@ -58,8 +59,13 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		if err != nil {
 			return err
 		}
+		reader, err := c.log.Read(after)
+		if err != nil {
+			return err
+		}
+		reader.Checks = true
 		wait := c.awaitLines(ctx, after)
-		return c.sendLog(ctx, out, c.onceSecured(out, wait, send), after, true, wait)
+		return c.sendLog(ctx, out, c.onceSecured(out, wait, send), reader, wait)
 	})
 }
 
@@ -93,15 +99,9 @@ func vet(ctx context.Context, primary duty.Primary, eras changes.Eras, shown cha
 	return after, err
 }
 
-// sendLog sends all that follows a position, and calls wait at the end of the log.
-// With checks it refuses the position of a line that the log lacks.
-func (c *Capture) sendLog(ctx context.Context, out *outlet, send sender, after changes.Position, checks bool, wait func(grown <-chan struct{}) error) error {
-	reader, err := c.log.Read(after)
-	if err != nil {
-		return err
-	}
+// sendLog sends all that a reader gives, and calls wait at the end of the log. It closes the reader.
+func (c *Capture) sendLog(ctx context.Context, out *outlet, send sender, reader *logfile.Reader, wait func(grown <-chan struct{}) error) (err error) {
 	defer func() { _ = reader.Close() }()
-	reader.Checks = checks
 	for err == nil && ctx.Err() == nil {
 		block, grown, readErr := reader.Next()
 		if errors.Is(readErr, changes.ErrDamaged) {

@@ -25,6 +25,8 @@ type state struct {
 	Restart wal.LSN
 	// Consumers counts those that it serves, for whose sake its source hurries.
 	Consumers int
+	// Listeners counts the routers that wait for its notifications.
+	Listeners int `json:",omitempty"`
 	// HoldsRows is always set. The previous release takes a peer without it for an older one, and changes its lines.
 	HoldsRows bool
 }
@@ -68,6 +70,9 @@ func (v view) expiredElsewhere() (through changes.Position) {
 
 // awaited says that a consumer waits for the shard's lines.
 func (v view) awaited() bool { return v.own.Consumers+v.peers[0].Consumers+v.peers[1].Consumers > 0 }
+
+// listened says that a router waits for the shard's notifications.
+func (v view) listened() bool { return v.own.Listeners+v.peers[0].Listeners+v.peers[1].Listeners > 0 }
 
 // board holds the view, and tells of its changes.
 type board struct {

@@ -19,6 +19,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/socket"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wal"
 )
 
@@ -57,11 +58,14 @@ type Config struct {
 	Pace func() time.Duration
 	// Emit takes each block, which is valid during the call.
 	Emit func(changes.Block) error
+	// Listeners may be nil if nothing notifies.
+	Listeners Listeners
 }
 
 // Decoder reads postgres.Slot.
 type Decoder struct {
 	config  Config
+	life    context.Context
 	feed    *feed
 	pid     uint32 // the walsender's
 	footing *footing
@@ -87,7 +91,7 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 		"SELECT FROM zoneproof.definitions HAVING coalesce(max(number), 0) < %d", config.From.Definitions)); err != nil || len(rows) > 0 {
 		return nil, errors.Join(fmt.Errorf("definition %d of the tables cannot be read yet", config.From.Definitions), err)
 	}
-	d := &Decoder{config: config, pid: conn.PID(), emitted: config.From.Through}
+	d := &Decoder{config: config, life: ctx, pid: conn.PID(), emitted: config.From.Through}
 	d.translator = translator{
 		lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions, tenure: config.From.Tenure,
 		relations: map[uint32]*relation{}, tempDir: config.TempDir,
@@ -132,10 +136,13 @@ func (d *Decoder) Run(ctx context.Context) error {
 	defer link.CloseWith(ctx, d.feed)()
 	defer d.closeHeld()
 	for {
-		pace := d.config.Pace()
-		arrived, err := d.feed.fill(pace)
+		pace, listened := d.config.Pace(), d.listened()
+		arrived, err := d.feed.fill(terse.Choose(listened, min(pace, listenedPause), pace))
 		for kind, body, ok := d.feed.next(); ok && err == nil; kind, body, ok = d.feed.next() {
 			err = d.take(ctx, kind, body, pace)
+		}
+		if err == nil && listened {
+			err = d.tell(d.notifications.ended)
 		}
 		if err == nil && !arrived {
 			err = d.rest()
@@ -187,6 +194,9 @@ func (d *Decoder) takeData(ctx context.Context, body []byte, pace time.Duration)
 // takeMessage takes one of pgoutput's.
 func (d *Decoder) takeMessage(ctx context.Context, message []byte, pace time.Duration) error {
 	if err := d.translate(message); err != nil {
+		return err
+	}
+	if err := d.tellIfMany(); err != nil {
 		return err
 	}
 	if !d.inTransaction() {
@@ -254,6 +264,9 @@ func (d *Decoder) flushIfOlder(pace time.Duration) error {
 }
 
 func (d *Decoder) emit(block changes.Block) error {
+	if err := d.tell(d.notifications.ended); err != nil {
+		return err
+	}
 	d.emitted, d.emittedAt = block.Tip().Through, time.Now()
 	return d.config.Emit(block)
 }

@@ -88,6 +88,9 @@ func (d *Decoder) omitRest(ctx context.Context, cause error) error {
 		return errors.Join(cause, err)
 	}
 	commit := d.at.Commit
+	if d.config.Listeners != nil {
+		d.config.Listeners.Lose(changes.Reached(commit + 2))
+	}
 	d.end(changes.Tip{Through: changes.Reached(commit + 2), Definitions: d.defined, Tenure: d.tenure}) // the next place where a record could start
 	if err := d.flush(); err != nil {
 		return err

@@ -84,6 +84,8 @@ type translator struct {
 	held        []*heldRows
 	truncations []*truncation
 	tempDir     string
+
+	notifications notifications
 }
 
 func (t *translator) inTransaction() bool { return t.at.Commit != 0 }
@@ -123,8 +125,10 @@ func (t *translator) describe(c *cursor) {
 	c.byte() // the replica identity
 	r := &relation{fields: make([]field, c.uint16())}
 	if schema == "zoneproof" {
-		r.take = map[string]func([][]byte) error{"definitions": t.define, "tenures": t.beginStep, "vacant": t.noteVacant}[name]
-		r.silent = name == "vacant"
+		r.take = map[string]func([][]byte) error{
+			"definitions": t.define, "tenures": t.beginStep, "vacant": t.noteVacant, "notifications": t.notify,
+		}[name]
+		r.silent = name == "vacant" || name == "notifications"
 	}
 	for i := range r.fields {
 		c.byte() // flags

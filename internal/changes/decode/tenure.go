@@ -61,6 +61,7 @@ func (t *translator) beginStep(row [][]byte) error {
 
 // endTransaction takes the position that follows it.
 func (t *translator) endTransaction(through changes.Position) error {
+	t.notifications.endTransaction()
 	t.end(changes.Tip{Through: through, Definitions: t.defined, Tenure: t.tenure})
 	if !t.inStep {
 		return nil

@@ -50,6 +50,9 @@ type segment struct {
 	// The times of its first and last lines, which are zero while it has none.
 	first, last time.Time
 	waypoints   []waypoint
+	// notified is the position of its last notification, and notifying says that no lines have followed that.
+	notified  changes.Position
+	notifying bool
 }
 
 // Log may be used by any goroutine.
@@ -72,6 +75,8 @@ type Log struct {
 	numbered int
 	tip      changes.Tip
 	changed  chan struct{}
+	// notifiedAfter needs only mu. It begins at the tip, since the last run may have been of a release that logs no notifications.
+	notifiedAfter changes.Position
 }
 
 // Open finds the log in a folder, which may have none yet.
@@ -83,6 +88,7 @@ func Open(dir string, limits Limits) (*Log, error) {
 	if err := errors.Join(os.MkdirAll(dir, 0o700), l.list(), l.recover()); err != nil {
 		return nil, fmt.Errorf("open the change log: %w; without %s the node fetches it from a peer", err, dir)
 	}
+	l.notifiedAfter = l.tip.Through
 	return l, nil
 }
 
@@ -132,6 +138,7 @@ func (l *Log) Reset(tip changes.Tip) error {
 		return err
 	}
 	l.lastLine = tip.Through
+	l.ForgetNotifications(tip.Through)
 	return l.begin(tip)
 }
 
@@ -152,7 +159,7 @@ func (l *Log) clear() error {
 		_ = l.file.Close() // it has been removed
 	}
 	l.file = nil
-	l.change(func() { l.tip = changes.Tip{} })
+	l.change(func() { l.tip, l.notifiedAfter = changes.Tip{}, changes.Position{} })
 	return nil
 }
 
@@ -189,6 +196,10 @@ func (l *Log) Append(block changes.Block) error {
 	if l.file == nil || !l.tip.Through.Before(block.Tip().Through) {
 		return fmt.Errorf("a block through %s does not extend a log through %s", block.Tip().Through, l.tip.Through)
 	}
+	return l.write(block)
+}
+
+func (l *Log) write(block changes.Block) error {
 	now := time.Now()
 	if err := l.trim(now); err != nil {
 		return err
@@ -200,7 +211,10 @@ func (l *Log) Append(block changes.Block) error {
 	l.noteLastLine(block)
 	moved := movedBytes(block)
 	l.change(func() {
-		last.noteWaypoint(l.tip.Through)
+		if !last.notifying {
+			last.noteWaypoint(l.tip.Through)
+		}
+		last.notifying = block.Kind() == changes.KindNotifications
 		last.size, last.moved, l.tip = last.size+int64(len(block)), last.moved+moved, block.Tip()
 		if len(block.Body()) == 0 {
 			return

@@ -33,25 +33,34 @@ type Reader struct {
 	through changes.Position
 	// continues says that the next block opens a segment, and must repeat that tip.
 	continues bool
+	// notifies says that it also returns the notifications that follow notified.
+	notifies bool
+	notified changes.Position
 }
 
 // Read starts after a position, or at the oldest line for the zero position. The
 // first block is then an empty one, with the tip at which the log begins.
-func (l *Log) Read(after changes.Position) (*Reader, error) {
+func (l *Log) Read(after changes.Position) (*Reader, error) { return l.read(after, false) }
+
+func (l *Log) read(after changes.Position, notifies bool) (*Reader, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.segments) == 0 {
 		return nil, ErrNotBegun
 	}
-	next := sort.Search(len(l.segments), func(i int) bool { return after.Before(l.segments[i].floor) })
-	if next == 0 && after != (changes.Position{}) {
+	if after.Before(l.segments[0].floor) && after != (changes.Position{}) {
 		return nil, l.gone()
 	}
-	first := l.segments[max(next-1, 0)]
-	r := &Reader{log: l, after: after, through: first.floor, buffer: bufio.NewReaderSize(nil, 32<<10)}
+	from, back := after, 1
+	if notifies { // a segment may end between some and the block that passes them
+		from, back = after.BeforeCommit(), 2
+	}
+	next := sort.Search(len(l.segments), func(i int) bool { return from.Before(l.segments[i].floor) })
+	first := l.segments[max(next-back, 0)]
+	r := &Reader{log: l, after: after, through: first.floor, buffer: bufio.NewReaderSize(nil, 32<<10), notifies: notifies, notified: from}
 	err := r.open(first)
 	if err == nil {
-		r.skipAhead()
+		r.skipAhead(from)
 	}
 	return r, err
 }
@@ -111,6 +120,12 @@ func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
 			return nil, nil, fmt.Errorf("%w: no line has the position %s; is it another shard's?", changes.ErrRefused, r.after)
 		}
 		r.offset, r.through = r.offset+int64(r.block.Size()), tip.Through
+		if r.block.Kind() == changes.KindNotifications {
+			if block := r.notifications(); block != nil {
+				return block, nil, nil
+			}
+			continue
+		}
 		if !r.after.Before(tip.Through) {
 			continue
 		}

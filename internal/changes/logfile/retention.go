@@ -15,7 +15,7 @@ func (l *Log) trim(now time.Time) error { return errors.Join(l.rotate(now), l.dr
 func (l *Log) rotate(now time.Time) error {
 	last := l.segments[len(l.segments)-1]
 	full := last.size >= min(l.limits.Bytes/parts, maxSegmentBytes)
-	if last.first.IsZero() || !full && now.Sub(last.first) <= l.limits.Age/parts {
+	if last.first.IsZero() || l.lastLine == last.floor || !full && now.Sub(last.first) <= l.limits.Age/parts {
 		return nil
 	}
 	if err := errors.Join(l.syncer.secure(l.file, last.size), l.saveMoved(last)); err != nil {
@@ -72,6 +72,7 @@ func (l *Log) dropOldest() error {
 			return err
 		}
 	}
+	l.ForgetNotifications(l.segments[0].notified)
 	l.change(func() { l.segments = l.segments[1:] })
 	return disk.SyncDir(l.dir)
 }

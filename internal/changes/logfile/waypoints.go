@@ -23,10 +23,10 @@ func (s *segment) noteWaypoint(through changes.Position) {
 	}
 }
 
-// skipAhead takes a new reader to the last waypoint before its position.
-func (r *Reader) skipAhead() {
+// skipAhead takes a new reader to the last waypoint before a position.
+func (r *Reader) skipAhead(to changes.Position) {
 	all := r.segment.waypoints
-	if next := sort.Search(len(all), func(i int) bool { return !all[i].through.Before(r.after) }); next > 0 {
+	if next := sort.Search(len(all), func(i int) bool { return !all[i].through.Before(to) }); next > 0 {
 		r.offset, r.through = all[next-1].offset, all[next-1].through
 		r.extend(r.segment)
 	}

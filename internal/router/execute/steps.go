@@ -33,6 +33,8 @@ func (s *Session) chooseOnSession(p *portal) (chosen bool, err error) {
 		return true, s.chooseKept(p)
 	case runsOnShards(p.plan):
 		return false, nil
+	case p.plan.Kind == plan.Notify:
+		p.executor = once(runNotify)
 	case p.plan.Kind == plan.Changes:
 		p.executor = once(runChanges)
 	default:
@@ -64,7 +66,7 @@ func (s *Session) takeSteps(p *portal, refusal error) (replaced bool, err error)
 		}
 	}
 	if p.plan.Takes(plan.CheckOwnViews) {
-		if err := s.names.checkOwnViews(p.statement.sql, &p.place); err != nil {
+		if err := s.checkOwnViews(p.statement.sql, &p.place); err != nil {
 			return false, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/chans"
+	"zoneproof/internal/link"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
@@ -42,6 +43,7 @@ var (
 type follower struct {
 	fleet   Fleet
 	shard   int
+	purpose link.Purpose
 	request changes.Request
 	deliver func(context.Context, changes.Batch) error
 
@@ -173,7 +175,7 @@ func (f *follower) read(ctx context.Context, source fleet.Source) error {
 
 func (f *follower) stream(ctx context.Context, zone topology.Zone, take func(changes.Batch) error) error {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, err := f.fleet.Dial(dialCtx, f.shard, zone, changes.Purpose)
+	conn, err := f.fleet.Dial(dialCtx, f.shard, zone, f.purpose)
 	if cancel(); err != nil {
 		return err
 	}

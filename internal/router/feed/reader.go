@@ -52,7 +52,7 @@ func startReader(s *Server, call Call, request changes.Request) *reader {
 	go func() {
 		defer close(r.done)
 		defer s.readers.Release(1)
-		f := follower{fleet: s.fleet, shard: call.Shard, request: request, deliver: r.put}
+		f := follower{fleet: s.fleet, shard: call.Shard, purpose: changes.Purpose, request: request, deliver: r.put}
 		r.stop(f.run(r.life))
 	}()
 	return r

@@ -46,6 +46,7 @@ type Client struct {
 	onCancel atomic.Pointer[func()]
 	// awaited is when the present read or write began, since processStart, or zero between them.
 	awaited atomic.Int64
+	nudging nudging
 }
 
 func newClient(raw net.Conn, large *room) *Client {
@@ -80,6 +81,9 @@ func (c *Client) OnCancel(cancel func()) { c.onCancel.Store(&cancel) }
 // StopReading makes the present Read fail, and every later one that must wait. It may be
 // called from any goroutine.
 func (c *Client) StopReading() {
+	c.nudging.mu.Lock()
+	defer c.nudging.mu.Unlock()
+	c.nudging.stopped = true
 	_ = c.raw.SetReadDeadline(time.Now()) // it fails only on a closed connection
 }
 

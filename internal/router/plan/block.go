@@ -63,6 +63,8 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 		} else {
 			a.Add(effect.NeedsHome, effect.Unsharded)
 		}
+	case *pg.ListenStmt, *pg.UnlistenStmt, *pg.NotifyStmt: // they would act on the backend
+		a.Refuse(errNotify)
 	case *pg.ConstraintsSetStmt:
 		a.Add(effect.SetsConstraints)
 	case *pg.VariableShowStmt:

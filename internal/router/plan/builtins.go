@@ -13,8 +13,8 @@ var backendFunctions = terse.SetOf(`
 	txid_current txid_current_if_assigned txid_current_snapshot`)
 
 // harmlessInCode are refused or sent to shard 0 in a statement, but not in
-// users' code. A shard guards its sequences itself, and nobody can LISTEN.
-var harmlessInCode = terse.SetOf(`currval lastval nextval pg_notify`)
+// users' code. A shard guards its sequences itself.
+var harmlessInCode = terse.SetOf(`currval lastval nextval`)
 
 // queryFunctions, some of them tablefunc's, read tables that the text doesn't show.
 var queryFunctions = terse.SetOf(`
@@ -43,8 +43,6 @@ func readsCatalog(name string) bool {
 // refusedFunction refuses those that use a backend's session, which clients share.
 func refusedFunction(name string) error {
 	switch name {
-	case "pg_notify":
-		return errNotify
 	case "currval", "lastval":
 		return sqlerr.Unsupported(name, "Use the result of nextval, or INSERT ... RETURNING.")
 	case "setseed":

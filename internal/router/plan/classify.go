@@ -64,7 +64,7 @@ func classify(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		}
 		plan, err := planDefinition(n, stmt)
 		if function, ok := stmt.(*pg.CreateFunctionStmt); ok && err == nil {
-			plan.Definition = shareClock(n, s.SQL, function)
+			plan.Definition = storedFunction(n, s.SQL, function)
 		} else if err == nil {
 			plan.Definition = orderStored(n, node)
 		}
@@ -85,8 +85,12 @@ func planSessionCommand(node proto.Message) *Plan {
 		return &Plan{Kind: Close, Tag: terse.Choose(name == "", "CLOSE CURSOR ALL", "CLOSE CURSOR"), Name: name}
 	case *pg.DeallocateStmt:
 		return &Plan{Kind: Deallocate, Tag: terse.Choose(stmt.GetIsall(), "DEALLOCATE ALL", "DEALLOCATE"), Name: stmt.GetName()}
-	case *pg.UnlistenStmt: // pools send it to reset a session, which can't have listened
-		return &Plan{Kind: Discard, Tag: "UNLISTEN", Name: "channels"}
+	case *pg.ListenStmt:
+		return &Plan{Kind: Listen, Tag: "LISTEN", Name: stmt.GetConditionname(), Effects: effect.Of(effect.NoSnapshot)}
+	case *pg.UnlistenStmt:
+		return &Plan{Kind: Unlisten, Tag: "UNLISTEN", Name: stmt.GetConditionname(), Effects: effect.Of(effect.NoSnapshot)}
+	case *pg.NotifyStmt:
+		return &Plan{Kind: Notify, Tag: "NOTIFY", Name: stmt.GetConditionname(), Value: stmt.GetPayload(), Effects: effect.Of(effect.NoSnapshot)}
 	case *pg.DiscardStmt:
 		what := strings.TrimPrefix(stmt.GetTarget().String(), "DISCARD_")
 		return &Plan{Kind: Discard, Tag: "DISCARD " + what, Name: lexer.LowerASCII(what)}

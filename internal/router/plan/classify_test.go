@@ -69,8 +69,7 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 		sqlerr.CodeUnsupported: `
 			PREPARE TRANSACTION 'x'
 			COMMIT PREPARED 'x'
-			LISTEN c
-			SELECT pg_notify('c', '')
+			DO 'BEGIN LISTEN c; END'
 			CREATE TEMP TABLE x ()
 			CREATE TABLE pg_temp.x ()
 			CREATE SCHEMA s CREATE UNLOGGED TABLE x ()

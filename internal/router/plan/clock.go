@@ -171,29 +171,23 @@ const sharedClockPrefix = "coalesce(nullif(pg_catalog.current_setting('" + Share
 // hardenedClockEnd is how that prefix ends once a shard has stored it, with a check that the router gave the time.
 const hardenedClockEnd = ")::int))::pg_catalog.timestamptz, "
 
-// shareClock returns a CREATE FUNCTION in that form, or "" if it needs no change.
-func shareClock(n naming.Names, sql string, stmt *pg.CreateFunctionStmt) string {
+// storedFunction returns a CREATE FUNCTION as shards are to store it, or "" if it needs no change.
+func storedFunction(n naming.Names, sql string, stmt *pg.CreateFunctionStmt) string {
 	options := map[string]*pg.Node{}
 	for _, option := range stmt.GetOptions() {
 		options[option.GetDefElem().GetDefname()] = option.GetDefElem().GetArg()
 	}
 	bodies := options["as"].GetList().GetItems()
 	_, rest := lexer.Tokenize(sql).Cut("as")
-	if ast.NameOf(stmt.GetReturnType().GetNames()).Builtin() != "trigger" || lexer.LowerASCII(options["language"].GetString_().GetSval()) != "plpgsql" ||
+	if lexer.LowerASCII(options["language"].GetString_().GetSval()) != "plpgsql" ||
 		len(bodies) != 1 || !lexer.IsString(rest.Word(0)) || lexer.IsString(rest.Word(1)) || rest.Word(1) == "uescape" {
 		return ""
 	}
 	p := lexer.Tokenize(bodies[0].GetString_().GetSval())
-	body := replaceClocks(p, func(use clockUse) string {
-		before := p.Body[:use.Start]
-		shared := strings.HasSuffix(before, sharedClockPrefix) || strings.HasSuffix(before, hardenedClockEnd)
-		mayBeUsers := p.Word(use.first+1) == "(" && n.Functions[use.name] != nil
-		if use.name == "statement_timestamp" || shared || mayBeUsers || mayBeTable(p, use.first) {
-			return p.Body[use.Start:use.End]
-		}
-		value := sharedClockPrefix + "pg_catalog.now())" + use.cast
-		return terse.Choose(inQuery(p, use.first), use.named(value), value)
-	})
+	body := callNotify(p)
+	if ast.NameOf(stmt.GetReturnType().GetNames()).Builtin() == "trigger" {
+		body = shareClock(n, lexer.Tokenize(body))
+	}
 	if body == p.Body {
 		return ""
 	}
@@ -203,6 +197,20 @@ func shareClock(n naming.Names, sql string, stmt *pg.CreateFunctionStmt) string 
 		quoted = tag + body + tag
 	}
 	return sql[:literal.Start] + quoted + sql[literal.End:]
+}
+
+// shareClock returns the body of a trigger's function in the form of sharedClockPrefix.
+func shareClock(n naming.Names, p lexer.Phrase) string {
+	return replaceClocks(p, func(use clockUse) string {
+		before := p.Body[:use.Start]
+		shared := strings.HasSuffix(before, sharedClockPrefix) || strings.HasSuffix(before, hardenedClockEnd)
+		mayBeUsers := p.Word(use.first+1) == "(" && n.Functions[use.name] != nil
+		if use.name == "statement_timestamp" || shared || mayBeUsers || mayBeTable(p, use.first) {
+			return p.Body[use.Start:use.End]
+		}
+		value := sharedClockPrefix + "pg_catalog.now())" + use.cast
+		return terse.Choose(inQuery(p, use.first), use.named(value), value)
+	})
 }
 
 // inQuery reports whether a token may be among a query's columns, where its name matters. Elsewhere

@@ -34,7 +34,6 @@ var refusedStatements = []struct {
 	nodes map[string]bool
 	err   error
 }{
-	{terse.SetOf(`ListenStmt NotifyStmt`), errNotify},
 	{terse.SetOf(`CreateTableAsStmt`), errTableFromQuery},
 	{terse.SetOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
 		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},

@@ -18,7 +18,8 @@ var (
 	errPrepare        = sqlerr.Unsupported("PREPARE, EXECUTE or DEALLOCATE inside a function", "Send it as a statement of its own.")
 	errTableFromQuery = sqlerr.Unsupported("making a table from a query inside another statement",
 		"Send CREATE TABLE AS as a statement of its own.")
-	errNotify       = sqlerr.Unsupported("LISTEN or NOTIFY", "Poll a table, or read the change stream.")
+	errNotify = sqlerr.Unsupported("LISTEN, UNLISTEN or NOTIFY inside a function or a DO block",
+		"Call pg_notify, or create a function of PL/pgSQL again. Send the others as statements of their own.")
 	errConcurrently = sqlerr.Unsupported("CONCURRENTLY in this statement", "Run the statement without it.")
 	errDatabase     = sqlerr.Unsupported("managing databases, tablespaces or the server",
 		"A cluster has one database, whose servers it configures itself. Use schemas, and SET.")

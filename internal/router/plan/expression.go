@@ -182,11 +182,16 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.AddIf(name == "currval" || name == "lastval", effect.Recalls)
 	a.AddIf(name == "nextval", effect.Advances, effect.Draws)
 	a.AddIf(name == "statement_timestamp", effect.AsksStart)
+	a.AddIf(name == "pg_listening_channels", effect.Unsharded)
 	a.AddIf(name == "pg_show_all_settings", effect.SeesWatch)
 	a.draws.noteOrder(name, args)
 	switch inCode := a.InCode; {
 	case name == "set_config" && len(args) == 3:
 		a.setConfig(args)
+	case name == "pg_notify" && inCode:
+		a.Add(effect.CodeWrites, effect.PrefersHome, effect.AsksPID)
+	case name == "pg_notify":
+		a.Add(effect.Writes, effect.OneShard, effect.PrefersHome, effect.AsksPID)
 	case inCode && harmlessInCode[name]:
 		a.AddIf(homeWriters[name], effect.PrefersHome)
 		a.AddIf(name == "nextval" && !a.Names.IsInterleaved(args), effect.DrawsAtHome)

@@ -112,5 +112,6 @@ const (
 	KeptSight     = 'v' // and the shard
 	KeptEvictions = 'e' // The value has the claims of earlier routers that may still hold locks.
 	KeptDraw      = 'q' // and the sequence's name. The value is the shard that the session last drew from.
+	KeptPositions = 'n' // The value says how far the session has been notified. Its channels have the empty key.
 	// The previous release also keeps 'd', which this one ignores.
 )

@@ -40,7 +40,7 @@ func (c *carried) addAnswer(state *resume.State, tail []byte) {
 // canStartOver reports whether a bookmark leaves the session as it was before the round, should its commit not be applied.
 func (c *carried) canStartOver(state *resume.State) bool {
 	return c.rounds == 1 && !c.state.Flags.Has(^resume.Unreported) && c.state.Commit.Claim == state.Commit.Claim &&
-		!slices.ContainsFunc(c.keeps, func(keep protocol.Keep) bool { return keep.Key[0] == resume.KeptSettings })
+		!slices.ContainsFunc(c.keeps, func(keep protocol.Keep) bool { return len(keep.Key) == 0 || keep.Key[0] == resume.KeptSettings })
 }
 
 // messagesFrom returns the client's, from one of the round's commands on. Of a query, done statements come before

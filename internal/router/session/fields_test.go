@@ -33,7 +33,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 			carried: "skipping", disposable: "client planner carried timeouts terminated round", parts: "State exec co settings",
 		},
 		reflect.TypeFor[txn.State](): {
-			carried: "role token unheard", pinning: "Tx Locks",
+			carried: "role token unheard Channels", pinning: "Tx Locks",
 			disposable: "View Interrupt Lookups teller watched activity line told carried Hot work", parts: "Config",
 		},
 		reflect.TypeFor[txn.Coordinator](): {

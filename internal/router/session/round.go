@@ -197,6 +197,9 @@ func (s *session) ready() {
 	s.ResetWait()
 	s.Rest()
 	s.settings.Report()
+	if s.mayNotify() {
+		s.notify()
+	}
 	s.Out.Message(pgmsg.ReadyForQuery, s.Tx.Status())
 	s.Out.Due = true
 	s.carried.rest()

@@ -16,8 +16,10 @@ import (
 	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/execute"
 	"zoneproof/internal/router/execute/executor"
+	"zoneproof/internal/router/feed"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
+	"zoneproof/internal/router/listen"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
@@ -33,12 +35,16 @@ type Server struct {
 	planner      *plan.Planner
 	transactions *txn.Shared
 	executions   *execute.Server
+	listeners    *listen.Hub
 }
 
 // NewServer returns a Server whose sessions use the fleet.
 func NewServer(f *fleet.Fleet, sessions *activity.Registry) *Server {
 	planner := plan.New(planCacheBytes)
-	return &Server{fleet: f, sessions: sessions, planner: planner, transactions: txn.NewShared(txn.OnFleet(f)), executions: execute.NewServer(f, planner)}
+	return &Server{
+		fleet: f, sessions: sessions, planner: planner, transactions: txn.NewShared(txn.OnFleet(f)), executions: execute.NewServer(f, planner),
+		listeners: listen.NewHub(feed.NewServer(f), f),
+	}
 }
 
 // KeepSequencesLevel has the shards catch up with what the sessions draw, until ctx ends.
@@ -53,6 +59,7 @@ type connection interface {
 	Read() (kind byte, body []byte, err error)
 	Buffered() bool
 	StopReading()
+	AwaitInput() (nudged bool)
 }
 
 type countedClient struct{ *frontend.Client }
@@ -114,6 +121,8 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s := &session{State: txn.NewState(ctx, srv.fleet, client.Role, client.Gone), client: countedClient{client}, planner: srv.planner}
 	defer s.Interrupt.Stop()
 	defer s.enlist(srv.sessions, client)()
+	s.Channels = srv.listeners.NewSession(client.Nudge)
+	defer s.Channels.Close()
 	var co *txn.Coordinator
 	exec := srv.executions.NewSession(s.State, s, client.AdminOnly, func(portals txn.Portals) executor.Tx {
 		co = srv.transactions.NewCoordinator(s.State, portals, client.Host())

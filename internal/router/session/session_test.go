@@ -24,8 +24,9 @@ type fakeClient struct {
 	unread []pgmsg.Message
 }
 
-func (c *fakeClient) Buffered() bool { return len(c.unread) > 0 }
-func (c *fakeClient) StopReading()   {}
+func (c *fakeClient) Buffered() bool   { return len(c.unread) > 0 }
+func (c *fakeClient) StopReading()     {}
+func (c *fakeClient) AwaitInput() bool { return false }
 
 func (c *fakeClient) Read() (kind byte, body []byte, err error) {
 	if len(c.unread) == 0 {

@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/router/resume"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -80,8 +81,8 @@ func (c *carried) readTakeover() (*takeover, error) {
 
 func (c *carried) adopt(keep protocol.Keep) error {
 	switch {
-	case len(keep.Key) == 0:
-		return errBadBookmark
+	case len(keep.Key) == 0 || keep.Key[0] == resume.KeptPositions:
+		return terse.Choose[error](c.s.Channels.Adopt(keep), nil, errBadBookmark)
 	case keep.Key[0] == resume.KeptStatement:
 		return c.names.Adopt(string(keep.Key[1:]), keep.Value)
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -93,9 +94,11 @@ func (s *session) readIdle() (kind byte, body []byte, err error) {
 		d = txn.After(limits.IdleSession, errIdleSession)
 	}
 	s.arm(d, true)
-	kind, body, err = s.readCold()
-	s.disarm()
-	return kind, body, err
+	defer s.disarm()
+	if !s.notifyWhileIdle() {
+		return 0, nil, net.ErrClosed
+	}
+	return s.readCold()
 }
 
 func (s *session) transactionDeadline() txn.Deadline {

@@ -89,7 +89,7 @@ func (c *Carried) AtRest(bound bool) resume.State {
 			c.told.Commit.Shard, c.told.Commit.Since = p.shard, p.stream.Since()
 		}
 	}
-	c.round = carriedRound{acted: bound || tx.Rescuable() || c.co.Config.Save() != c.co.Config.AtBegin()} // no bookmark has these
+	c.round = carriedRound{acted: bound || tx.Rescuable() || len(tx.channels) > 0 || c.co.Config.Save() != c.co.Config.AtBegin()} // no bookmark has these
 	return c.told
 }
 
@@ -110,8 +110,8 @@ func (c *Carried) betweenTransactions() resume.State {
 func (c *Carried) inTransaction(bound bool) resume.State {
 	co, state := c.co, c.betweenTransactions()
 	tx := &co.Tx
-	used := bound || c.used || c.lost || tx.failed || tx.early.taken || tx.mayWrite || tx.onlyReads || len(tx.setup) > 0 || co.Config.Save() != co.Config.AtBegin() ||
-		!tx.explicit && tx.modes != plan.Modes{}
+	used := bound || c.used || c.lost || tx.failed || tx.early.taken || tx.mayWrite || tx.onlyReads || len(tx.setup) > 0 || len(tx.channels) > 0 ||
+		co.Config.Save() != co.Config.AtBegin() || !tx.explicit && tx.modes != plan.Modes{}
 	state.Flags |= resume.Explicit.If(tx.explicit) | resume.Failed.If(tx.failed) | resume.Used.If(used)
 	for _, p := range tx.parts {
 		state.Flags |= resume.Wrote.If(p.wrote)

@@ -75,7 +75,7 @@ func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 		k.evicted, keeps = claims, append(keeps, protocol.Keep{Key: []byte{resume.KeptEvictions}, Value: claims})
 	}
 	k.sights, k.newDraws = k.sights[:0], nil
-	return keeps
+	return co.Channels.Keeps(keeps)
 }
 
 // KeepsIfCommitted adds what a commit would change.
@@ -83,7 +83,7 @@ func (c *Carried) KeepsIfCommitted(keeps []protocol.Keep) []protocol.Keep {
 	if config := &c.co.Config; config.Changes() {
 		keeps = append(keeps, protocol.Keep{Key: []byte{resume.KeptSettings}, Value: config.Lasting(true).Encode(config)})
 	}
-	return keeps
+	return c.co.Channels.KeepsIfCommitted(keeps)
 }
 
 // Adopt takes one of those from another router, between transactions.

@@ -83,6 +83,11 @@ func (co *Coordinator) commitChecked() error {
 }
 
 func (co *Coordinator) beforeCommit() error {
+	if len(co.Tx.channels) > 0 {
+		if err := co.prepareChannels(); err != nil {
+			return err
+		}
+	}
 	return co.BeforeDeferred()
 }
 

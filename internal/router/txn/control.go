@@ -1,6 +1,9 @@
 package txn
 
 import (
+	"cmp"
+
+	"zoneproof/internal/router/listen"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
@@ -104,9 +107,11 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 		return co.Config.Reset(p.Name, p.Local)
 	case plan.ResetAll:
 		return co.Config.ResetAll()
+	case plan.Listen, plan.Unlisten:
+		return co.changeChannels(listen.Change{Channel: p.Name, Listens: p.Kind == plan.Listen})
 	case plan.Discard:
 		co.Locks.Free()
-		if err := co.Config.ResetAll(); err != nil {
+		if err := cmp.Or(co.changeChannels(listen.Change{}), co.Config.ResetAll()); err != nil {
 			return err
 		}
 		return co.Commit()

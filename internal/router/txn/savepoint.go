@@ -26,6 +26,8 @@ type savepoint struct {
 	deferred Deferred
 	// constraintModes counts those that are older.
 	constraintModes int
+	// channels counts the older LISTEN and UNLISTEN statements.
+	channels int
 	// settings counts those that this savepoint and the earlier ones keep a copy of.
 	settings int
 }
@@ -57,7 +59,7 @@ func (co *Coordinator) Tentatively(work func(undo func() error) error) error {
 func (co *Coordinator) pushSavepoint(name string) error {
 	tx := &co.Tx
 	point := savepoint{
-		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog,
+		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog, channels: len(tx.channels),
 		saved: co.Config.Save(), portals: co.portals.Serial(), deferred: tx.spanning.deferred, constraintModes: len(tx.spanning.modes),
 	}
 	last := co.lastSavepoint()
@@ -90,6 +92,7 @@ func (s *State) lastSavepoint() savepoint {
 
 func (s *State) restore(point savepoint) {
 	s.Tx.modes, s.Tx.catalog = point.modes, point.catalog
+	s.Tx.channels = s.Tx.channels[:point.channels]
 	s.Config.Restore(point.saved)
 }
 

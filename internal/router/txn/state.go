@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/router/emulate/guc"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/globalindex"
+	"zoneproof/internal/router/listen"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/token"
 	"zoneproof/internal/router/txn/presence"
@@ -43,6 +44,8 @@ type State struct {
 	Lookups globalindex.Lookups
 	// Locks are the session's advisory locks.
 	Locks advisory.Locks
+	// Channels are those that it listens to.
+	Channels listen.Session
 	// teller is nil until it has had several parts, or a long result.
 	teller *presence.Teller
 	// watched are the streams to which the last search for deadlocks may have given a name.

@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/emulate/usertype"
 	"zoneproof/internal/router/globalindex"
+	"zoneproof/internal/router/listen"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
@@ -90,6 +91,8 @@ type transaction struct {
 	stake    snapshot.Stake
 	levels   sequence.Transaction
 	Dynamic  dynamic.Tx
+	// channels has its LISTEN and UNLISTEN statements.
+	channels []listen.Change
 
 	// ddl says that it has changed the schema of this version, and catalog is the result.
 	ddl     bool
@@ -295,6 +298,7 @@ func (co *Coordinator) endTransaction(committed bool) {
 	co.Tx = transaction{parts: co.Tx.parts, shards: co.Tx.shards[:0]}
 	co.Config.End(committed)
 	co.token.End(committed)
+	co.Channels.End(committed)
 	co.carried.endTransaction()
 	co.portals.Ended(committed)
 }

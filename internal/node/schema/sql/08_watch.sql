@@ -139,7 +139,7 @@ LANGUAGE sql STABLE AS $$
     SELECT format('call %I', proname) FROM pg_proc WHERE oid IN (SELECT zoneproof.dynamic_objects(findings))
         AND (oid < 16384 AND provolatile = 'v' AND oid NOT IN (SELECT oid FROM zoneproof.wrapped)
             AND proname !~ '^(nextval|random.*|gen_random_uuid|uuidv.|clock_timestamp|timeofday|array_s.*|pg_sleep.*|pg_notify)$'
-            OR proname IN ('set_limit', 'isn_weak') OR pronamespace = 'zoneproof'::regnamespace AND provolatile = 'v')
+            OR proname IN ('set_limit', 'isn_weak') OR pronamespace = 'zoneproof'::regnamespace AND provolatile = 'v' AND proname <> 'notify')
     UNION ALL
     SELECT 'run ' || code FROM zoneproof.code_reached(findings) AS code
 $$;
@@ -152,6 +152,9 @@ BEGIN
     PERFORM zoneproof.require_node(secret), zoneproof.require_catalog(routed);
     IF (findings -> 'garbled')::boolean THEN
         PERFORM zoneproof.refuse('a long name or literal with many special characters is not supported in this dynamic SQL', 'Shorten it.');
+    END IF;
+    IF findings -> 'commands' ?| '{NOTIFYSTMT,LISTENSTMT,UNLISTENSTMT}' THEN
+        PERFORM zoneproof.refuse('LISTEN, UNLISTEN and NOTIFY in a function or a DO block are not supported', 'Call pg_notify. Send the others as statements of their own.');
     END IF;
     IF (findings -> 'keyed')::boolean THEN
         PERFORM zoneproof.refuse(format('under zoneproof.keeps_to_shard, dynamic SQL that would %s is not supported', breach),

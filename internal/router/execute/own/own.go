@@ -192,7 +192,7 @@ func (s Runner) discard(p *plan.Plan, sql string) error {
 		return s.Co.Owe(wire.QuietStep(sql))
 	}
 	if p.Name != "all" {
-		return nil // a session has no plans, temporary tables or channels of its own
+		return nil // a session has no plans or temporary tables of its own
 	}
 	if s.Tx.InBlock() {
 		return pgmsg.NewError(pgmsg.CodeActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
