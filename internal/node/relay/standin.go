@@ -28,6 +28,8 @@ type Log interface {
 type StandIn struct {
 	User  string
 	Epoch wal.Epoch
+	// Until, unless it is zero, is where that timeline ends. The Log has all of it if Run returns nil before its context ends.
+	Until wal.LSN
 	Log   Log
 }
 
@@ -40,11 +42,17 @@ func (s StandIn) Run(ctx context.Context, receiver *Receiver, primary net.Conn) 
 	var storing errgroup.Group
 	from := receiver.Held.SegmentStart()
 	relay := &pipe{Conn: far, reader: bufio.NewReaderSize(far, flushBytes)} // so that one flush takes all that came during the last
-	storing.Go(func() error { return errors.Join(s.store(relay, from), s.Log.Close(), far.Close()) })
-	if err = receiver.Run(ctx, primary, near.(*net.UnixConn)); ctx.Err() != nil {
-		err = nil
+	whole := false
+	storing.Go(func() (err error) {
+		whole, err = s.store(relay, from)
+		return errors.Join(err, s.Log.Close(), far.Close())
+	})
+	err = receiver.Run(ctx, primary, near.(*net.UnixConn))
+	stored := storing.Wait()
+	if whole || ctx.Err() != nil {
+		return stored
 	}
-	return errors.Join(err, storing.Wait())
+	return errors.Join(err, stored)
 }
 
 func socketPair() (near, far net.Conn, _ error) {
@@ -63,7 +71,8 @@ func socketPair() (near, far net.Conn, _ error) {
 	return near, far, nil
 }
 
-func (s StandIn) store(relay *pipe, from wal.LSN) error {
+// store reports whether it has written all up to Until.
+func (s StandIn) store(relay *pipe, from wal.LSN) (whole bool, _ error) {
 	send := func(m pgproto3.FrontendMessage) error {
 		encoded, err := m.Encode(nil)
 		return errors.Join(err, relay.write(encoded))
@@ -73,19 +82,22 @@ func (s StandIn) store(relay *pipe, from wal.LSN) error {
 		var m message
 		switch m, err = relay.read(); {
 		case err != nil:
-			return nil //nolint:nilerr // the receiver has ended, and says why
+			return false, nil //nolint:nilerr // the receiver has ended, and says why
 		case m[0] == typeError, streaming && m[0] == typeCopyDone:
-			return fmt.Errorf("the walsender has ended the stream: %q", m)
+			return false, fmt.Errorf("the walsender has ended the stream: %q", m)
 		case m[0] == typeReady:
 			err = send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s TIMELINE %d", from, s.Epoch)})
 		case m.isCopy(copyWAL, dataAt):
-			streaming, err = true, s.Log.Write(wal.LSN(m.uint64At(startAt)), m[headerBytes+dataAt:])
+			start, data := wal.LSN(m.uint64At(startAt)), m[headerBytes+dataAt:]
+			if streaming, err = true, s.Log.Write(start, data); err == nil && start+wal.LSN(len(data)) == s.Until {
+				return true, nil
+			}
 		}
 		if err == nil && streaming && relay.reader.Buffered() == 0 {
 			err = s.report(relay)
 		}
 	}
-	return err
+	return false, err
 }
 
 func (s StandIn) report(relay *pipe) error {

@@ -194,14 +194,10 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 		fed()
 		resign()
 	}()
-	if handover.still {
-		brief, cancel := context.WithTimeout(feeding, allowance)
-		defer cancel()
-		if s.awaitSuccessor(brief, p, handover.successor) {
-			resign()
-			s.runner.Kill()
-			return nil
-		}
+	if handover.still && s.awaitWhileStill(feeding, p, handover.successor) {
+		resign()
+		s.runner.Kill()
+		return nil
 	}
 	go func() {
 		if chans.Sleep(feeding, allowance) && s.awaitSuccessor(feeding, p, handover.successor) {
@@ -217,6 +213,19 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 func (s *Seat) awaitSuccessor(ctx context.Context, p *primary, successor election.Seat) bool {
 	for !s.hasAllWAL(p, successor) {
 		if !chans.Sleep(ctx, time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitWhileStill is awaitSuccessor, but gives up if the WAL keeps growing beyond the allowance. A
+// successor that is only far or busy gains nothing by a shutdown, whose records it would need too.
+func (s *Seat) awaitWhileStill(ctx context.Context, p *primary, successor election.Seat) bool {
+	began := time.Now()
+	for end := s.Report().Position; !s.hasAllWAL(p, successor); {
+		last := end
+		if end = s.Report().Position; end != last && time.Since(began) > allowance || !chans.Sleep(ctx, time.Millisecond) {
 			return false
 		}
 	}

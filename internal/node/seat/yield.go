@@ -11,6 +11,9 @@ import (
 // One that is only short of CPU first gives open transactions as long to end.
 const yieldPatience = 300 * time.Millisecond
 
+// stillPatience is how long that one tries to bring PostgreSQL to rest.
+const stillPatience = time.Second
+
 // takeoverPatience is how long a replica gets to take over from a leader whose data is damaged or doubted.
 const takeoverPatience = time.Minute
 
@@ -40,11 +43,15 @@ func (s *Seat) considerYielding() {
 	})
 }
 
-// yieldDrained spares clients their errors, and the seat a rewind, if the open transactions end in time. It unlocks p.handover.
+// yieldDrained spares clients their errors if the open transactions end in time, and ends them otherwise. Either way PostgreSQL is then
+// still, which spares the seat a rewind. That would take seconds on such a machine, in which the shard could not lose another seat. It unlocks p.handover.
 func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 	defer p.handover.Unlock()
 	p.gate.Hurry(true)
-	if resume, err := within(yieldPatience, s.routers.Drain)(p.serving); err == nil {
+	go func() { _ = p.server.CancelVacuums(p.serving) }() // one that goes on costs only that rewind
+	impatience := time.AfterFunc(yieldPatience, s.routers.AbortAll)
+	resume, err := within(stillPatience, s.routers.Drain)(p.serving)
+	if impatience.Stop(); err == nil {
 		defer resume()
 		handover.still = true
 	}

@@ -42,3 +42,23 @@ func TestNoEntryIsWrittenAfterADrain(t *testing.T) {
 	resume()
 	require.False(t, within(t, added).Unavailable)
 }
+
+func TestADrainEndsOnceTheOpenTransactionsAreAborted(t *testing.T) {
+	n := startNode(t, 2)
+	idle, waiting := n.begin(block), n.begin(block)
+	idle.do(wire.Stay, increment(1))
+	waiting.send(wire.Commit, increment(1))
+	drained := make(chan error, 1)
+	go func() {
+		resume, err := n.server.Drain(t.Context())
+		if err == nil {
+			resume()
+		}
+		drained <- err
+	}()
+	n.awaitStatus(func(s wire.Status) bool { return s.Handover })
+	requireSilence(t, drained)
+	n.server.AbortAll()
+	require.NoError(t, within(t, drained))
+	idle.expect(wire.Aborted)
+}

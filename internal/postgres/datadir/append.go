@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -26,6 +27,24 @@ type Appender struct {
 // Append begins where the log ends.
 func (d Dir) Append(end wal.Position) *Appender {
 	return &Appender{dir: d, end: end, spares: d.Spares(end.Epoch)}
+}
+
+// Branch begins an epoch where the log of a running standby ends, so that Append can go on in it. The fork's segment
+// appears whole, since PostgreSQL would read even a short one in place of the old timeline's.
+func (d Dir) Branch(epoch wal.Epoch, fork wal.Position) error {
+	if err := d.Announce(epoch, fork, func() {}); err != nil || fork.LSN%wal.SegmentBytes == 0 {
+		return err
+	}
+	content, err := os.ReadFile(filepath.Join(d.WALDir(), wal.SegmentName(fork.Epoch, fork.LSN)))
+	if err != nil || len(content) != wal.SegmentBytes {
+		return cmp.Or(err, errors.New("the fork's segment is cut short"))
+	}
+	clear(content[fork.LSN%wal.SegmentBytes:])
+	made, err := d.makeSegments(string(content), wal.SegmentName(epoch, fork.LSN))
+	if err == nil && len(made) == 0 {
+		err = ErrRival
+	}
+	return err
 }
 
 // Write takes WAL that starts no later than the log ends. It leaves what is there untouched.
@@ -81,7 +100,7 @@ func (a *Appender) open() (*os.File, error) {
 	if a.end.LSN%wal.SegmentBytes == 0 { // or else the log ends in it
 		err := a.spares.Precede(a.end.LSN+1, true)
 		if err == nil && !a.spares.covers(a.end.LSN) {
-			_, err = a.dir.makeSegments(name)
+			_, err = a.dir.makeSegments(blankSegment(), name)
 		}
 		if err != nil {
 			return nil, err

@@ -25,9 +25,9 @@ const (
 
 var blankSegment = sync.OnceValue(func() string { return string(make([]byte, wal.SegmentBytes)) })
 
-// makeSegments durably puts blank segments under those of some names that are free, and says which. They share their syncs.
+// makeSegments durably puts segments of some content under those of some names that are free, and says which. They share their syncs.
 // Nothing may write to them until it has returned. If it fails, it takes them away again.
-func (d Dir) makeSegments(names ...string) (made []string, err error) {
+func (d Dir) makeSegments(content string, names ...string) (made []string, err error) {
 	draftOf := func(name string) string { return filepath.Join(workspace.RunDir, name) }
 	var drafting errgroup.Group
 	for _, name := range names {
@@ -36,7 +36,7 @@ func (d Dir) makeSegments(names ...string) (made []string, err error) {
 			if err := d.ws.Remove(draftOf(name)); err != nil { // it may be a link to a segment in use
 				return err
 			}
-			return errors.Join(d.ws.WriteFile(draftOf(name), blankSegment()), workspace.Sync(d.ws.Path(draftOf(name))))
+			return errors.Join(d.ws.WriteFile(draftOf(name), content), workspace.Sync(d.ws.Path(draftOf(name))))
 		})
 	}
 	if err := drafting.Wait(); err != nil {
@@ -140,7 +140,7 @@ func (s *Spares) begin() {
 	}
 	go func() {
 		defer close(s.done)
-		made, err := s.dir.makeSegments(names...)
+		made, err := s.dir.makeSegments(blankSegment(), names...)
 		s.made, s.err = append(s.made, made...), err
 	}()
 }

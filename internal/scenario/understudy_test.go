@@ -1,0 +1,71 @@
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+)
+
+// holdStart keeps a seat's next PostgreSQL from accepting connections, as a starved machine or a long replay does. It
+// waits before it reads the first file that matches a pattern: for a history, that is before it chooses its timeline.
+func (s *stage) holdStart(node dev.Process, pattern string) (release func()) {
+	hold := filepath.Join(walPath(node, ""), "..", "hold")
+	require.NoError(s.t, os.WriteFile(hold, nil, 0o644))
+	s.beneath(node).must(fmt.Sprintf("ALTER SYSTEM SET restore_command = 'case %%f in %s) while [ -e hold ]; do sleep 0.05; done; esac; false'", pattern))
+	return func() { require.NoError(s.t, os.Remove(hold)) }
+}
+
+func TestASeatAcknowledgesANewEpochBeforeItsPostgresHasStarted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		held   string
+		behind bool
+	}{
+		"it has handed over":    {held: "*.history"},
+		"it is behind the fork": {held: "????????????????????????", behind: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, dev.Options{})
+			pad := func(leader dev.Process) {
+				s.beneath(leader).must("SELECT pg_logical_emit_message(false, '', repeat('x', 3 << 20), true)")
+				s.insert(3)
+			}
+			slow, leader, lost := s.p, s.a, s.b
+			if c.behind {
+				slow, lost = s.b, s.p
+			}
+			s.insert(3)
+			logged, release := s.watchLogs(slow), s.holdStart(slow, c.held)
+			if c.behind {
+				s.Kill(slow.Name)
+				pad(s.p)
+				s.Kill(lost.Name)
+				s.Start(slow.Name)
+			} else {
+				s.switchover(0, leader.Zone)
+				s.PrimaryAfter(0, s.p.Epoch)
+				s.Kill(lost.Name)
+			}
+			s.await("it stands in for its walreceiver", func() bool { return logged("storing WAL while") > 0 })
+			s.PrimaryAfter(0, s.p.Epoch)
+			pad(leader)
+			require.Error(t, s.peek(slow, "SELECT 1").err)
+
+			// It now has the only copy of those rows.
+			s.Kill(leader.Name)
+			release()
+			s.Start(lost.Name)
+			s.insert(1)
+			s.requireRows()
+			s.Start(leader.Name)
+			s.requireRecovery()
+			s.requireEqualCopies()
+			require.Zero(t, logged(copying)+logged(rewinding)+logged(crashed))
+		})
+	}
+}
