@@ -10,9 +10,10 @@ func (h *host) shedsReads() bool { return h.node.machine.Advisor().ShedsReads() 
 
 func TestTheOnlyReplicaShedsItsReadsWhileItIsShortOfCores(t *testing.T) {
 	for name, short := range map[string]handicap{
-		"its host withholds most of them":   {others: 2, withheld: 0.7},
-		"they are full, for no seen reason": {others: machineCores},
-		"it runs late on idle cores":        {others: 2, late: 5},
+		"its host withholds most of them":     {others: 2, withheld: 0.7},
+		"they are full, for no seen reason":   {others: machineCores},
+		"reads queue on cores that look idle": {others: 6, queueing: true},
+		"it runs late on idle cores":          {others: 2, late: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,5 +70,17 @@ func TestReadsThatFillAReplicaReturnEverLater(t *testing.T) {
 			}
 		}
 		require.InDelta(s.t, 4, returns, 1)
+	})
+}
+
+func TestReadsThatFillAReplicaByThemselvesStayOffTheLeader(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(1, 1)
+		s.b.powerOff()
+		s.a.reads, s.a.queueing = 2*machineCores, true
+		for range 40 {
+			s.run(250)
+			require.False(s.t, s.a.shedsReads())
+		}
 	})
 }

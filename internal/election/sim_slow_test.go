@@ -27,6 +27,7 @@ type handicap struct {
 	ledFlush millis
 	others   float32 // cores that other work takes
 	stolen   float32 // of those, by a hypervisor
+	reads    float32 // cores that its own take while it is a replica
 	// withheld is the share of all work's time that a hypervisor keeps back.
 	withheld float32
 	// jitter is the most by which the node is late for some of its work.
@@ -129,7 +130,7 @@ func (n *node) load() preference.Load {
 		return preference.Load{Cores: machineCores}
 	}
 	if n.primary == nil {
-		own /= 4
+		own = own/4 + n.reads
 	}
 	own, others = own*(0.9+n.rand.Float32()/5), others*(0.9+n.rand.Float32()/5)
 	granted := min(machineCores*(1-n.withheld)/(own+others), 1)

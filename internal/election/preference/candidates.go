@@ -12,8 +12,10 @@ import (
 const (
 	// placeWorth is how much less busy a machine must be to pass one place in a shard's order.
 	placeWorth = 0.3
-	// Load beyond roomy counts twice, since its part of a lost zone's work may fill such a machine.
-	roomy = 0.62
+	// A lost zone leaves each other machine this much more work.
+	inheritance = 0.5
+	// Load that would then be beyond bearable counts twice.
+	bearable = 0.93
 	// loadBand is the width of a band of load. The lowest two count as one.
 	loadBand = 0.2
 )
@@ -51,16 +53,17 @@ func compareHealth(x, y Fitness) int {
 	return cmp.Or(compareFlaws(x.Sick, y.Sick), compareFlaws(x.Unscrubbed, y.Unscrubbed), compareFlaws(x.Slow, y.Slow), compareFlaws(x.Astray, y.Astray))
 }
 
-// compareHeirs keeps to the shard's order unless a machine is much busier. All of a lost zone's shards choose
-// at the same moment, so if a small difference counted, they would all go to one zone.
+// compareHeirs keeps to the shard's order unless a machine would be much busier with its part of a lost zone's work. All of that
+// zone's shards choose at the same moment, so if a small difference counted, they would all go to one zone.
 func (a *Advisor) compareHeirs(x, y Candidate) int {
 	burden := func(c Candidate) float64 {
 		place := placeWorth * float64(slices.Index(a.order[:], c.Seat))
 		if !x.Fitness.known() || !y.Fitness.known() {
 			return place
 		}
-		strain := c.Fitness.Usual.strain()
-		return place + strain + max(strain-roomy, 0)
+		// A machine that leads nothing may look idle only because it could not keep up.
+		outlook := c.Fitness.Usual.with(inheritance * max(x.Fitness.Usual.work(), y.Fitness.Usual.work()))
+		return place + outlook + max(outlook-bearable, 0)
 	}
 	return cmp.Or(cmp.Compare(burden(y), burden(x)), cmp.Compare(y.Seat, x.Seat))
 }
@@ -68,7 +71,7 @@ func (a *Advisor) compareHeirs(x, y Candidate) int {
 // compareRoom prefers a seat whose machine is in a lower band of load, and then the
 // shard's order. Bands are fixed, so that seats which hear different rivals still agree.
 func (a *Advisor) compareRoom(x, y Candidate) int {
-	band := func(c Candidate) int { return max(int(c.Fitness.Usual.share(0)/loadBand), 1) }
+	band := func(c Candidate) int { return max(int(c.Fitness.Usual.strain()/loadBand), 1) }
 	if x.Fitness.known() && y.Fitness.known() && band(x) != band(y) {
 		return cmp.Compare(band(y), band(x))
 	}

@@ -91,6 +91,17 @@ func (l Load) withheld() float64 {
 	return min(float64(l.Stolen/max(l.Busy, lightLoad*l.Cores)), most)
 }
 
+// work is what the machine gets done, in cores.
+func (l Load) work() float64 { return float64(max(l.Busy-l.Stolen, 0)) }
+
+// with is how busy the machine would be with more work, of which its host would withhold as much as now.
+func (l Load) with(work float64) float64 {
+	if l.Cores == 0 {
+		return 0
+	}
+	return l.share(0) + work/(float64(l.Cores)*(1-l.withheld()))
+}
+
 func (l Load) isFull() bool { return l.share(0) > mostWelcome }
 
 func (l Load) toward(now Load) Load {
@@ -210,13 +221,13 @@ func (a *Advisor) Examine(r Readings) {
 	f.Behind = self.Following && r.Staleness > freshEnough+f.Links[self.Leader]
 	if !self.Leading && !self.Following {
 		// Candidates rank each other by their fitness, so it holds still for an election.
-		a.settlement.homesick, a.settlement.cramped, a.settlement.astray = 0, 0, 0
+		a.settlement.homesick, a.settlement.cramped, a.settlement.astray, a.settlement.deprived = 0, 0, 0, 0
 		a.Acquit()
 		return
 	}
 	a.fitness = f
 	a.weigh(r.Elapsed)
-	a.weighReads(r.Elapsed)
+	a.weighReads(&r)
 	a.noteQueue(&r)
 	a.settle(r.Elapsed)
 }

@@ -44,10 +44,12 @@ type settlement struct {
 	barred [seats]bool
 	// back is how long each peer has been in touch, and not slow.
 	back [seats]time.Duration
+	// lapses has each peer's last want of cores.
+	lapses [seats]lapse
 	// How long the leader has had cause to go home, to leave its machine, and to leave its clock.
 	homesick, cramped, astray time.Duration
-	// unscrubbed is how long it has led with such data.
-	unscrubbed time.Duration
+	// unscrubbed is how long it has led with such data, and deprived from such a machine.
+	unscrubbed, deprived time.Duration
 }
 
 func (s *settlement) learn(home Home) {
@@ -104,6 +106,7 @@ func (a *Advisor) settle(elapsed time.Duration) {
 		if s.back[seat] += elapsed; !a.election.Peer(seat).Alive || a.fitnessOf(seat).Slow {
 			s.back[seat] = 0
 		}
+		a.noteLapse(seat, elapsed)
 	}
 	if s.homesick += elapsed; !a.mayGoHome() {
 		s.homesick = 0
@@ -116,10 +119,16 @@ func (a *Advisor) settle(elapsed time.Duration) {
 	if !a.leads() || !a.unscrubbed {
 		s.unscrubbed = 0
 	}
-	if a.roomierSeat() == nobody {
-		elapsed *= -2
+	s.cramped = accrue(s.cramped, elapsed, a.roomierSeat() != nobody)
+	s.deprived = accrue(s.deprived, elapsed, a.refuge() != nobody)
+}
+
+// accrue counts the time for which something has held, less twice that for which it has not.
+func accrue(total, elapsed time.Duration, holds bool) time.Duration {
+	if holds {
+		return total + elapsed
 	}
-	s.cramped = max(s.cramped+elapsed, 0)
+	return max(total-2*elapsed, 0)
 }
 
 // Move returns the seat to which the leader should now make a planned failover, or
@@ -135,6 +144,8 @@ func (a *Advisor) Move() (to Seat, why string) {
 	case due(s.astray, astrayAfter) && a.comparable():
 		to = a.bestFollower(func(seat Seat) bool { return a.welcomes(seat) && a.fitnessOf(seat).Record == 0 })
 		why = "its clock is far from both peers'"
+	case s.deprived >= a.staggered(deprivedAfter, s.recentMoves()):
+		to, why = a.refuge(), "its machine's host withholds so much CPU that it could not bear a zone's loss"
 	case due(s.homesick, returnAfter) && a.mayGoHome() && a.fitnessOf(a.homeSeat()).Record == 0:
 		to, why = a.homeSeat(), "the shard's home is well again"
 	case due(s.cramped-returnAfter, balanceAfter): // by then, shards that were only sheltered here have left
@@ -146,7 +157,7 @@ func (a *Advisor) Move() (to Seat, why string) {
 	if to == nobody || a.fitnessOf(to).Load.share(0) > max(mostWelcome, a.fitness.Load.share(0)+loadBand) {
 		return nobody, ""
 	}
-	s.homesick, s.cramped, s.astray, s.unscrubbed = 0, 0, 0, 0
+	s.homesick, s.cramped, s.astray, s.unscrubbed, s.deprived = 0, 0, 0, 0, 0
 	return to, why
 }
 
@@ -164,12 +175,12 @@ func (a *Advisor) welcomes(seat Seat) bool {
 // loadWith is how busy a follower's machine would be with the lead.
 func (a *Advisor) loadWith(seat Seat) float64 {
 	theirs := a.fitnessOf(seat).Usual
-	return theirs.share(theirs.Own + kernelsPart*(a.fitness.Usual.Own-theirs.Own))
+	return theirs.with(kernelsPart * float64(max(a.fitness.Usual.Own-theirs.Own, 0)))
 }
 
 func (a *Advisor) mayGoHome() bool {
 	home := a.homeSeat()
-	return home != a.self && a.comparable() && a.welcomes(home) &&
+	return home != a.self && a.comparable() && a.welcomes(home) && !a.isDeprived(home, a.self) && a.isTried(home) &&
 		a.loadWith(home) < max(mostWelcome, a.fitness.Usual.share(0)+loadBand)
 }
 

@@ -159,7 +159,7 @@ func (a *Advisor) Slow() (machine, links bool) {
 // ShortOfCores says that waiting for them is a large part of this seat's delay. That lengthens its round trips too.
 func (a *Advisor) ShortOfCores() bool {
 	own := a.delayOf(a.self)
-	return 4*(own.machine-a.fitness.Flush) > own.total()
+	return 4*(own.machine-a.fitness.Flush) > own.total() || a.verdict.swamped > 0 || a.fitness.Usual.withheld() > deprivedBy
 }
 
 // IsSlow says that a peer has found itself slow.
