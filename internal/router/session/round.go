@@ -45,6 +45,7 @@ type round struct {
 	statements []plan.Statement
 	// namesStart says that those are several, and that they or the database name statement_timestamp.
 	namesStart bool
+	lone       loneStatement
 
 	work    txn.Work
 	scratch execute.Scratch
@@ -103,12 +104,14 @@ func (s *session) run() {
 		return
 	}
 	s.carried.begin()
+	s.lone = loneStatement{}
 	for s.FirstCommand(); s.Command() < len(s.commands) && !s.Out.Broken; s.NextCommand() {
 		c := &s.commands[s.Command()]
 		if s.skipping && !c.endsTransaction() {
 			continue
 		}
 		kind := c.kind
+		s.noteStatement(c)
 		err := s.dispatch(c)
 		if err == nil && s.Tx.Dynamic.Ran() && (kind == pgmsg.Execute || kind == simpleStatement) {
 			err = s.co.CheckDynamic()
@@ -233,7 +236,11 @@ func (s *session) recoverFrom(err error) {
 		s.Out.Terminate(e)
 		return
 	}
-	s.Out.Report(s.co.Fail(s.ExplainShare(e)))
+	again := s.mayRepeat(err)
+	if e = s.co.Fail(s.ExplainShare(e)); again && e.Code == pgmsg.CodeRetry && s.repeat() {
+		return
+	}
+	s.Out.Report(e)
 	s.Out.Due, s.skipping = true, true
 	if s.commands[s.Command()].endsTransaction() {
 		s.ResumeAt(s.Command())

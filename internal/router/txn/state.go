@@ -40,6 +40,8 @@ type State struct {
 	Config guc.Session
 	token  token.Session
 	Tx     transaction
+	// ends counts the transactions that have ended.
+	ends uint32
 	// Lookups are those of the running statement.
 	Lookups globalindex.Lookups
 	// Locks are the session's advisory locks.

@@ -295,6 +295,7 @@ func (co *Coordinator) endTransaction(committed bool) {
 	co.Tx.abandon()
 	co.Tx.levels.End(&co.levels, committed)
 	co.EndClock()
+	co.ends++
 	co.Tx = transaction{parts: co.Tx.parts, shards: co.Tx.shards[:0]}
 	co.Config.End(committed)
 	co.token.End(committed)
