@@ -1,7 +1,80 @@
 # One slow machine
 
-On [a rented fleet](full-size.md), hosts withheld a median of 11% of the CPU, and 68% at worst. The median machine was 44% busy when
-the fleet stopped keeping up, and a zone's loss stalled checkouts for 2 to 37 s.
+On [a rented fleet](full-size.md), hosts withheld a median of 11% of the CPU, and 68% at worst. The median machine was 44% busy when the
+fleet stopped keeping up, and a zone's loss stalled checkouts for 2 to 37 s. [The next run](fleet-time.md) showed why:
 
-`dev bench --only uneven` is that fleet in small. With a zone down, a shard's one replica got every replica read, while every commit
-waited for it. So a replica that is far shorter of cores than its primary now sheds its reads.
+- With a zone down, five seats held up to 59% of all waiting. Most were replicas on starved machines, whose primaries were well.
+- An old primary followed again after 1.5 s, and after 7.8 s in one yield of ten. Until then its shard could not lose another seat.
+- 215 leads went home while the fleet was idle, and gave way again under the next sale.
+
+## The rig
+
+`dev bench --only uneven` is that fleet in small. A real-time thread takes each core in slices of 1 to 7 ms, since a cgroup's quota leaves
+cores looking idle. A real host steals time only from a core that has work, so a machine that has shed its load shows little. Nodes
+convert the thief's share to that, or a rule on stolen time would have looked steadier here than it is.
+
+## Reads
+
+| Option | |
+|---|---|
+| Shed at a fixed share of stolen time | Misses hosts that hide it, and forgets the trouble once the reads have gone |
+| Routers time each replica's reads | A fleet's link carries ten reads a second, and a report can't be told from a slow machine |
+| **The replica compares its wait for cores with its primary's** | Chosen. Heartbeats already carry all of it, and routers of 0.3.1 already avoid a slow replica |
+
+The wait is that of a queue, from the machine's load, stretched by the share that is withheld, plus how late the node's timer runs. A long
+queue for backends on a machine that is 70% busy counts as a full one. The primary's figure includes the replica's own work. My first
+version left that out, and would have sent reports that fill a replica to the primary.
+
+## Leads and heirs
+
+| Option | |
+|---|---|
+| The control plane plans all leads | It is down when it matters, and hosts change within a minute |
+| Quicker yields on busy cores | A prototype held 11 elections in 5 s, since each promotion fills the next machine |
+| Move for load at 62% busy, not 80% | Not tried. Every even fleet at that load would move leads, and a handover took 338 ms there |
+| **Move for the share that is withheld** | Chosen. No promotion changes that share, so these moves can come within seconds and not feed each other |
+
+An election already counted stolen time, but a machine that leads nothing shows little of it, and so got its half of the promotions. Each
+candidate's machine is now judged with half of the busier one's work added, at its own host's rate.
+
+In 20 simulated fleets of 24 shards on 12 machines, 35% busy, the fullest machine after a zone's loss was asked for 74% of its CPU in the
+median and 95% at worst. It is now 71% and 85%, for 1.5 moves a fleet against 0.2. That is far from the 2.5 times the rate which a model of
+perfect placement gave, against placement that is blind to hosts. The old rules were not blind, and a hot shard fills whichever machine leads it.
+
+## Yields
+
+A starved primary gave open transactions 0.3 s, and then shut PostgreSQL down. The shutdown never finished in time, and the kill left WAL
+that no replica had. Once that was 80 bytes, whose rewind took 7 s. A zone was cut meanwhile, and every shard stood behind that one's pool.
+
+| Option | |
+|---|---|
+| Send the tail after the kill | The shard waits for a survey on the starved machine, about 1 s |
+| Drop a tail that changed no page | Needs a proof about every kind of record |
+| **End the open transactions while the gate is open, and kill a PostgreSQL at rest** | Chosen. It is the planned failover's own last step |
+
+That step gave the successor only 20 ms to get the last WAL, which 10 ms between zones often missed. It now waits while the WAL doesn't grow.
+
+### Acknowledging across a fork
+
+The old primary then had to restart and replay before it acknowledged anything. A stand-in for the walreceiver existed, but only within an
+epoch. While PostgreSQL is starting, it now also completes the old timeline, and begins the new one. It writes what a walreceiver would:
+
+1. The seat follows, so its log is a prefix of the leader's (rule 7). The old timeline's WAL up to the fork extends that prefix.
+2. The history file comes next, and then the fork's segment, whole and synced before it has its name. So no short copy hides the old one,
+   whether PostgreSQL has chosen its timeline yet or not.
+3. A crash before the first new record leaves files of an epoch with no record. The position ignores those, and the next start removes them.
+4. Acknowledgements pass through the same receiver and mark as any replica's. No walreceiver gets WAL until the stand-in has flushed and ended.
+
+PostgreSQL's first request for WAL may name the old timeline, so it is refused, and PostgreSQL looks again. Whether the seat counts as
+scrubbed, and so whether it may lead, is unchanged.
+
+## DDL
+
+| Option | |
+|---|---|
+| Repeat it on the lost shard alone | Converges at any size. But that shard's locks would be taken out of order, after a gap in which its rows could change |
+| Commit and repeat inside the executor | Statements nest there, and an inner one could commit half of an outer one |
+| **The session rolls back, and runs the statement again** | Chosen. It is exactly what 40001 tells a client to do |
+
+It needs a statement that is all of its transaction, with no commit of its own so far, whose output the client lacks. A session with advisory
+locks is left out, since the error may be its only news that they were lost. A block of several statements still fails.
