@@ -27,14 +27,19 @@ type base struct {
 	parts       []postgres.Part
 	bytes, stop int
 	next        postgres.Cursor
+	vet         func(context.Context, postgres.Extent) error
 }
 
 var errEnough = errors.New("enough")
 
 func (b *base) read(s *seat, reader *postgres.BaseReader) error {
-	reader.PartBytes, reader.Emit = 256<<10, func(part []byte, next postgres.Cursor) error {
-		part = bytes.Clone(part)
-		b.parts, b.bytes, b.next = append(b.parts, func(context.Context) ([]byte, error) { return part, nil }), b.bytes+len(part), next
+	reader.PartBytes, reader.Emit = 256<<10, func(part postgres.BasePart) error {
+		if b.vet != nil {
+			if err := b.vet(s.ctx, part.Extent); err != nil {
+				return err
+			}
+		}
+		b.parts, b.bytes, b.next = append(b.parts, func(context.Context) ([]byte, error) { return part.Content, nil }), b.bytes+len(part.Content), part.Next
 		if len(b.parts) == b.stop {
 			return errEnough
 		}

@@ -177,7 +177,7 @@ func TestBaseBackupTakesNothingStale(t *testing.T) {
 	take := func() error {
 		var b base
 		reader := b.begin(s.seat)
-		reader.Vet = s.scrubber(s.follow).RunOnPart
+		b.vet = s.scrubber(s.follow).RunOnPart
 		return b.read(s.seat, reader)
 	}
 	require.NoError(t, take())
