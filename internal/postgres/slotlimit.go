@@ -79,8 +79,13 @@ func (i *Instance) DropSurplusSlots(ctx context.Context, end wal.LSN) (names []s
 }
 
 // BufferBytes is the configured shared_buffers. It may be called at any time.
-func (i *Instance) BufferBytes() int64 {
-	const name = "shared_buffers"
+func (i *Instance) BufferBytes() int64 { return i.pagedBytes("shared_buffers") }
+
+// CacheBytes is the memory that the seat has beside those, by effective_cache_size, or zero if that is not set.
+func (i *Instance) CacheBytes() int64 { return i.pagedBytes("effective_cache_size") }
+
+// pagedBytes reads a setting whose unit is a page.
+func (i *Instance) pagedBytes(name string) int64 {
 	if pages, err := strconv.ParseInt(i.settings[name], 0, 64); err == nil {
 		return pages * relfile.PageBytes
 	}

@@ -43,14 +43,18 @@ func (s *seat) isCached(path string, block int) bool {
 func (s *seat) isLocked(path string, block int) bool {
 	var info unix.Stat_t
 	require.NoError(s.t, unix.Stat(path, &info))
-	isThePage := false
+	isThePage, isResident, size := false, false, 0
 	for line := range strings.Lines(string(s.read("/proc/self/smaps"))) {
 		if fields := strings.Fields(line); fields[0] == "VmFlags:" && isThePage {
-			return strings.Contains(line, " lo ")
-		} else if len(fields) > 5 && fields[2] == fmt.Sprintf("%08x", block*relfile.PageBytes) && fields[4] == fmt.Sprint(info.Ino) {
-			isThePage = true
-		} else if fields[0] == "Rss:" && fields[1] == "0" {
-			isThePage = false
+			return isResident && strings.Contains(line, " lo ")
+		} else if len(fields) > 5 && fields[4] == fmt.Sprint(info.Ino) { // pages that follow each other may share a mapping
+			var start, end, offset int
+			_, err := fmt.Sscanf(fields[0]+" "+fields[2], "%x-%x %x", &start, &end, &offset)
+			require.NoError(s.t, err)
+			size = end - start
+			isThePage = offset <= block*relfile.PageBytes && (block+1)*relfile.PageBytes <= offset+size
+		} else if fields[0] == "Rss:" {
+			isResident = fields[1] == fmt.Sprint(size>>10)
 		}
 	}
 	return false

@@ -40,13 +40,24 @@ const scrubPause = 24 * time.Second
 // failoverRoom keeps a scrub off the disk just after a checkpoint or a start of PostgreSQL, since a failover has both.
 const failoverRoom = 2 * time.Second
 
-// mostPins is 256 MB of pages more than PostgreSQL can keep unwritten. Each takes one of the mappings that Linux allows a process.
-func mostPins(bufferBytes int64) int {
+// mostPinned is 256 MB more than PostgreSQL can keep unwritten. But the kernel can't free a pin, and would kill the
+// seat in its place. So where the seat's other memory is known, pins leave a third of that and 128 MB to its processes.
+func mostPinned(bufferBytes, cacheBytes int64) int64 {
+	const least = 16 << 20
+	bytes := bufferBytes + 256<<20
+	if cacheBytes > 0 {
+		bytes = min(bytes, max(cacheBytes/3*2-128<<20, least))
+	}
+	return bytes
+}
+
+// mostPins allows for the mapping that each takes, of those that Linux gives a process.
+func mostPins(instance *postgres.Instance) int {
 	mappings := 65530
 	if text, err := os.ReadFile("/proc/sys/vm/max_map_count"); err == nil {
 		_, _ = fmt.Sscan(string(text), &mappings)
 	}
-	return min(int((bufferBytes+256<<20)/relfile.PageBytes), mappings*3/4)
+	return min(int(mostPinned(instance.BufferBytes(), instance.CacheBytes())/relfile.PageBytes), mappings*3/4)
 }
 
 // scrubbedFile says that the data had passed a scrub when the node was last stopped.
@@ -65,7 +76,7 @@ type Scrubber struct {
 // NewScrubber must come before anything else uses the seat.
 func NewScrubber(site *Site) *Scrubber {
 	s := &Scrubber{site: site, wanted: make(chan struct{}, 1)}
-	s.pins = scrub.NewPins(site.Postgres.Data.Path, mostPins(site.Postgres.BufferBytes()), site.Log)
+	s.pins = scrub.NewPins(site.Postgres.Data.Path, mostPins(site.Postgres), site.Log)
 	s.ledger = ledger.NewKeeper(site.Postgres, site.Log, s.pins, s.refuses)
 	site.Health.setUnscrubbed(os.Remove(site.Postgres.Data.Path(scrubbedFile)) != nil)
 	return s

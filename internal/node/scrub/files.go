@@ -27,13 +27,18 @@ func (b buffer) free() { _ = unix.Munmap(b) } // it fails only for another addre
 func (b buffer) pages(from, to int) []byte   { return b[from*relfile.PageBytes : to*relfile.PageBytes] }
 func (b buffer) page(index int) relfile.Page { return b.pages(index, index+1) }
 
-// readDisk reads past the page cache, which keeps the right page long after the disk has
-// lost it, and which a scrub would flood. Pages that the file lacks are blank. It returns how many it has.
-func readDisk(path string, offset int64, into []byte) (pages int, _ error) {
+// openDisk opens a file past the page cache, which keeps the right page long after the disk has lost it, and which a scrub would flood.
+func openDisk(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
 	if errors.Is(err, unix.EINVAL) { // a file system in memory has nothing but the cache
-		file, err = os.Open(path)
+		return os.Open(path)
 	}
+	return file, err
+}
+
+// readDisk reads from such a file. Pages that it lacks are blank. It returns how many it has.
+func readDisk(path string, offset int64, into []byte) (pages int, _ error) {
+	file, err := openDisk(path)
 	read := 0
 	if err == nil {
 		defer func() { _ = file.Close() }()

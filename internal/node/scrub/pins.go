@@ -58,6 +58,12 @@ type pin struct {
 // roomToThin is for the pages that change while the disk is read.
 const roomToThin = 1 << 14
 
+// thinPause is the least time between two looks for the pages that the disk has.
+const thinPause = time.Second
+
+// pagesAtOnce is how many the disk is asked for, before the first is locked.
+const pagesAtOnce = 32
+
 var (
 	errCrowded = errors.New("more pages have changed than may be locked")
 	errDirty   = errors.New("the page's folio is too large to be locked before it is written")
@@ -198,21 +204,17 @@ func (p *Pins) takeDue() (due []*pin) {
 
 // settle returns the pins that must wait: for a replica to add their pages to their files, or for their folios to be written.
 func (p *Pins) settle(pins []*pin) (early []*pin) {
-	for len(pins) > 0 {
-		var err error
-		held, run := pins[0], p.firstRun(pins)
-		switch pins = pins[max(len(run), 1):]; {
-		case len(run) > 0:
-			run, err = p.lock(run)
-			early = append(early, run...)
-		case held.mapping != nil && p.lastChange(held) == 0:
-			err = p.unlock(held)
+	var unlocked []*pin
+	for _, held := range pins {
+		switch givenUp := p.lastChange(held) == 0; {
+		case givenUp && held.mapping != nil:
+			p.miss(p.unlock(held))
+		case !givenUp && held.mapping == nil:
+			unlocked = append(unlocked, held)
 		}
-		if err != nil {
-			p.mu.Lock()
-			p.missed = err
-			p.mu.Unlock()
-		}
+	}
+	for pins := range byFile(unlocked) {
+		early = append(early, p.lockFile(pins)...)
 	}
 	if p.footprint.pages > p.many {
 		chans.Signal(p.crowded)
@@ -220,58 +222,99 @@ func (p *Pins) settle(pins []*pin) (early []*pin) {
 	return early
 }
 
-func (p *Pins) locate(held *pin) (path string, offset int64) {
-	name, offset := ledger.Locate(held.file, "", held.block)
-	return p.path(name), offset
+func (p *Pins) miss(why error) {
+	if why != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.missed = why
+	}
 }
 
-// firstRun returns the pins at the head of a list that are to be locked, and whose pages follow each other in one file.
-func (p *Pins) firstRun(pins []*pin) []*pin {
-	for i, held := range pins {
-		follows := held.file == pins[0].file && held.block == pins[0].block+uint32(i) && held.block%relfile.FilePages != 0 &&
-			os.Getpagesize() <= relfile.PageBytes // or else to unmap one would free its neighbours
-		if i > 0 && !follows || held.mapping != nil || p.lastChange(held) == 0 {
-			return pins[:i]
+func (p *Pins) pathOf(held *pin) string {
+	name, _ := ledger.Locate(held.file, "", held.block)
+	return p.path(name)
+}
+
+func (held *pin) offset() int64 { return int64(held.block%relfile.FilePages) * relfile.PageBytes }
+
+// byFile groups pins by the files that have their pages, and puts each group in order.
+func byFile(pins []*pin) iter.Seq[[]*pin] {
+	slices.SortFunc(pins, func(a, b *pin) int {
+		return cmp.Or(cmp.Compare(a.file.Database, b.file.Database), cmp.Compare(a.file.Number, b.file.Number), cmp.Compare(a.block, b.block))
+	})
+	return stretches(pins, func(last, next *pin) bool {
+		return next.file == last.file && next.block/relfile.FilePages == last.block/relfile.FilePages
+	})
+}
+
+// runs cuts such a group into pages that follow each other.
+func runs(pins []*pin) iter.Seq[[]*pin] {
+	return stretches(pins, func(last, next *pin) bool {
+		return next.block == last.block+1 && os.Getpagesize() <= relfile.PageBytes // or else to unmap one would free its neighbours
+	})
+}
+
+func stretches(pins []*pin, joins func(last, next *pin) bool) iter.Seq[[]*pin] {
+	return func(yield func([]*pin) bool) {
+		for first, end := 0, 1; first < len(pins); end++ {
+			if end < len(pins) && joins(pins[end-1], pins[end]) {
+				continue
+			} else if !yield(pins[first:end]) {
+				return
+			}
+			first = end
 		}
 	}
-	return pins
 }
 
-// lock maps no more than a run's pages, since the kernel would lock their neighbours too. It returns those that must wait.
-func (p *Pins) lock(run []*pin) (early []*pin, _ error) {
-	path, offset := p.locate(run[0])
-	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+// lockFile takes a group of byFile's, and returns those that must wait. Replay writes a page's image without reading
+// the page, so a replica's cache lacks most. Faults would read each in halves, and one after another.
+func (p *Pins) lockFile(pins []*pin) (early []*pin) {
+	file, err := unix.Open(p.pathOf(pins[0]), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return run, nil
+		return pins
 	} else if err != nil {
-		return nil, err
+		p.miss(err)
+		return nil
 	}
 	defer func() { _ = unix.Close(file) }()
 	size, err := unix.Seek(file, 0, io.SeekEnd)
-	count := min(int((size-offset)/relfile.PageBytes), len(run))
-	if err != nil || count <= 0 {
-		return run, err
+	p.miss(err)
+	within, _ := slices.BinarySearchFunc(pins, size, func(held *pin, size int64) int { return cmp.Compare(held.offset()+relfile.PageBytes-1, size) })
+	for some := range slices.Chunk(pins[:within], pagesAtOnce) {
+		for run := range runs(some) {
+			_ = unix.Fadvise(file, run[0].offset(), int64(len(run))*relfile.PageBytes, unix.FADV_WILLNEED) // a fault reads what this doesn't
+		}
+		for run := range runs(some) {
+			early = append(early, p.lock(file, run)...)
+		}
 	}
-	lead := int(offset % int64(os.Getpagesize()))
-	length := uintptr(lead + count*relfile.PageBytes)
-	start, err := unix.MmapPtr(file, offset-int64(lead), nil, length, unix.PROT_READ, unix.MAP_SHARED)
+	return append(early, pins[within:]...)
+}
+
+// lock maps no more than a run's pages, since the kernel would lock their neighbours too. It returns those that must wait.
+func (p *Pins) lock(file int, run []*pin) (early []*pin) {
+	lead := int(run[0].offset() % int64(os.Getpagesize()))
+	length := uintptr(lead + len(run)*relfile.PageBytes)
+	start, err := unix.MmapPtr(file, run[0].offset()-int64(lead), nil, length, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		p.miss(os.NewSyscallError("mmap", err))
+		return nil
 	}
 	mapping := unsafe.Slice((*byte)(start), length)
 	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // so that a page that is not cached comes alone
-	for i, held := range run[:count] {
+	for i, held := range run {
 		page := mapping[i*relfile.PageBytes:][:lead+relfile.PageBytes]
 		if refusal := p.lockPage(file, held, page); refusal != nil {
 			_ = unix.MunmapPtr(unsafe.Pointer(&page[0]), uintptr(len(page))) // it holds nothing
 			if errors.Is(refusal, errDirty) {
 				early = append(early, held)
 			} else {
-				err = refusal
+				p.miss(refusal)
 			}
 		}
 	}
-	return append(early, run[count:]...), err
+	return early
 }
 
 // lockPage keeps the footprint within most, of which a quarter may go to pages that only share a pin's folio.
@@ -311,47 +354,53 @@ func (p *Pins) thin(ctx context.Context) {
 		return // Release frees them all the same
 	}
 	defer buffer.free()
-	for chans.Sleep(ctx, time.Second) && chans.Await(ctx, p.crowded) {
-		for pins := range p.byFile() {
+	for chans.Sleep(ctx, thinPause) && chans.Await(ctx, p.crowded) {
+		for pins := range byFile(p.all()) {
 			p.thinFile(ctx, pins, buffer.page(0))
 		}
+		p.awaitGrowth(ctx)
 	}
 }
 
-// byFile groups the pins by the files that have their pages.
-func (p *Pins) byFile() iter.Seq[[]*pin] {
-	type part struct {
-		file   wal.File
-		number uint32
+// awaitGrowth returns once the pins have taken an eighth of the room that they have now, or after some pauses.
+// Most of those that are left are of pages that PostgreSQL has yet to write, and each costs a call to look at.
+func (p *Pins) awaitGrowth(ctx context.Context) {
+	const pauses = 8
+	room := p.room()
+	for i := 0; i < pauses && p.room() > room-room/8 && chans.Sleep(ctx, thinPause); i++ { //nolint:revive // it only waits
 	}
-	files := map[part][]*pin{}
-	for _, held := range p.all() {
-		file := part{held.file, held.block / relfile.FilePages}
-		files[file] = append(files[file], held)
-	}
-	return maps.Values(files)
+}
+
+func (p *Pins) room() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.most - p.count
 }
 
 // thinFile asks the cache first, which spares the disk if PostgreSQL has yet to write a page.
 func (p *Pins) thinFile(ctx context.Context, pins []*pin, page relfile.Page) {
 	const lsnBytes = 8
-	path, _ := p.locate(pins[0])
+	path := p.pathOf(pins[0])
 	file, err := os.Open(path)
 	if err != nil {
 		return
 	}
 	defer func() { _ = file.Close() }()
+	disk, err := openDisk(path)
+	if err != nil {
+		return
+	}
+	defer func() { _ = disk.Close() }()
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) // it only saves reading ahead
-	slices.SortFunc(pins, func(a, b *pin) int { return cmp.Compare(a.block, b.block) })
 	for _, held := range pins {
-		offset, changed := int64(held.block%relfile.FilePages)*relfile.PageBytes, p.lastChange(held)
+		offset, changed := held.offset(), p.lastChange(held)
 		if changed == 0 || ctx.Err() != nil {
 			continue
 		}
 		if _, err := file.ReadAt(page[:lsnBytes], offset); err != nil || page.LSN() < changed {
 			continue
 		}
-		if _, err := readDisk(path, offset, page); err == nil && page.LSN() >= changed {
+		if _, err := disk.ReadAt(page, offset); err == nil && page.LSN() >= changed {
 			p.release(held, changed)
 		}
 	}
