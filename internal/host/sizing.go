@@ -15,6 +15,9 @@ import (
 // share is what a machine has for each seat, in bytes.
 type share struct{ memory, disk int64 }
 
+// SeatSettings are PostgreSQL's, as name=value, for a seat with so many bytes.
+func SeatSettings(memory, disk int64) []string { return share{memory, disk}.settings() }
+
 // settings are PostgreSQL's for a seat with that share. journal/decisions/sizing.md has the reasons.
 func (s share) settings() []string {
 	megabytes := func(name string, bytes, least, most int64) string {
@@ -27,8 +30,8 @@ func (s share) settings() []string {
 		megabytes("effective_cache_size", s.memory*3/4, 128, 1<<20),
 		megabytes("maintenance_work_mem", s.memory/32, 64, 1024),
 		megabytes("wal_buffers", buffers/32, 1, 16),
-		// A restart replays up to this much.
-		megabytes("max_wal_size", s.disk/32, 128, 1024),
+		// A restart replays up to this much, which may be a gigabyte of pages.
+		megabytes("max_wal_size", s.disk/32, 128, 512),
 		megabytes("wal_keep_size", s.disk/32, 128, 1024),
 	}
 	// Fewer buffers fill in a moment, and the list of them takes a process.
@@ -54,7 +57,7 @@ func (h *Host) sizingFlags(t *topology.Topology) (flags []string) {
 	var disk unix.Statfs_t
 	_ = unix.Statfs(h.dir, &disk) // the node reports a folder that it can't use
 	parts := int64(max(seats, 1))
-	for _, setting := range (share{h.options.Memory / parts, int64(disk.Blocks) * disk.Bsize / parts}).settings() {
+	for _, setting := range SeatSettings(h.options.Memory/parts, int64(disk.Blocks)*disk.Bsize/parts) {
 		flags = append(flags, "--pg-set", setting)
 	}
 	return flags

@@ -14,5 +14,5 @@ func TestSettingsFollowASeatsShareOfItsMachine(t *testing.T) {
 		"shared_buffers=2048MB", "effective_cache_size=6144MB", "maintenance_work_mem=256MB", "wal_buffers=16MB", "max_wal_size=512MB",
 		"shared_preload_libraries=pg_stat_statements,pg_prewarm",
 	})
-	require.Subset(t, share{memory: 1 << 40, disk: 1 << 44}.settings(), []string{"shared_buffers=4096MB", "max_wal_size=1024MB"})
+	require.Subset(t, share{memory: 1 << 40, disk: 1 << 44}.settings(), []string{"shared_buffers=4096MB", "max_wal_size=512MB"})
 }

@@ -26,6 +26,9 @@ var defaultSettings = map[string]string{
 	// writes matter more than a failover's length (journal/decisions/cost.md).
 	"wal_recycle": "off",
 
+	// On a shard that is larger than its memory, nearly all WAL is images of pages (journal/decisions/cold-shard.md).
+	"wal_compression": "zstd",
+
 	// Left to the kernel, a bulk load's pages pile up, and whoever syncs them holds up the WAL.
 	"backend_flush_after": "256kB",
 

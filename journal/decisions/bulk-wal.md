@@ -37,7 +37,7 @@ These are the longest transactions of three runs each, taken in turn, in ms from
 
 Paced, the sale kept 95% of its rate or more, and the bulk work took no longer. The median transaction still rose from 7 to about 30 ms.
 
-Compression helps where whole pages are logged, though these rows, mostly one repeated letter, flatter it. It stays off: it costs the sale CPU for each page's first change after a checkpoint, and that was not measured.
+Compression helps where whole pages are logged, though these rows, mostly one repeated letter, flatter it. It was off then, and [is now on](cold-shard.md#wal).
 
 **A wrong lead.** Our first client was in Python, and its own lock gave waits of 100 ms with no bulk work at all.
 

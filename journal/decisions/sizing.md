@@ -5,7 +5,7 @@
 The host now [derives the settings](../../docs/host.md#sizing), since only it knows how many seats share the machine. The local cluster has no hosts, and stays small. They are flags before the operator's, so release 0.2.0's nodes take them too.
 The fractions are PostgreSQL's usual advice. We did not tune them.
 
-- **`max_wal_size` stays at 1 GB or less.** More would save page images, but a restarted primary replays that WAL while its shard waits. A gigabyte took 3.6 s.
+- **`max_wal_size` stays at 1 GB or less.** More would save page images, but a restarted primary replays that WAL while its shard waits. A gigabyte took 3.6 s. [With compression](cold-shard.md#wal) it is 512 MB.
 - **`wal_buffers` is set,** since PostgreSQL's own choice is at most one segment, and ours are 1 MB.
 - **Seats are counted as the most that the machine may get,** so that a move restarts no neighbour.
 

@@ -22,7 +22,7 @@ var settings = map[string]string{
 	"lock_timeout":                     "50ms",
 	"client_connection_check_interval": "20ms",
 	"pg_stat_statements.track":         "none",
-	"wal_compression":                  "lz4", // a scattered row costs the image of a page
+	"wal_compression":                  "zstd", // a scattered row costs the image of a page
 	"work_mem":                         "16MB",
 	"backtrace_functions":              "", // so that checks believe zoneproof.now: see vouched_now
 }
