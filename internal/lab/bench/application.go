@@ -123,15 +123,20 @@ func (a *application) offer(ctx context.Context, d *demand, rate float64, from, 
 // saturate has clients make one request after another, and returns how many were served a second after warming up.
 func (a *application) saturate(ctx context.Context, choose func() try, clients int, span time.Duration) float64 {
 	d, from := &demand{choose: choose}, a.now()+warmUp
+	a.loop(ctx, d, clients, from+span)
+	a.requests.Wait()
+	return d.rate(from, from+span)
+}
+
+// loop starts those clients.
+func (a *application) loop(ctx context.Context, d *demand, clients int, until time.Duration) {
 	for range clients {
 		a.requests.Go(func() {
-			for ctx.Err() == nil && a.now() < from+span {
+			for ctx.Err() == nil && a.now() < until {
 				a.pursue(ctx, d, a.now())
 			}
 		})
 	}
-	a.requests.Wait()
-	return d.rate(from, from+span)
 }
 
 func (a *application) pursue(ctx context.Context, d *demand, due time.Duration) {

@@ -132,7 +132,7 @@ func Run(ctx context.Context, binary string, config Config, progress io.Writer) 
 		return nil, err
 	}
 	b.summary = &Summary{Version: summaryVersion}
-	if slices.ContainsFunc(chosen, func(e experiment) bool { return slices.Contains(b.sides(e), Peer) }) {
+	if slices.ContainsFunc(chosen, func(e experiment) bool { return slices.Contains(b.sides(e), Peer) && !e.cramped }) {
 		if b.pgBouncer, b.summary.PgBouncer, err = findPgBouncer(ctx); err != nil {
 			return nil, err
 		}
@@ -178,6 +178,8 @@ type trial struct {
 	till    till
 	// machines has those of each zone, if the experiment has any.
 	machines [topology.Zones][]dev.Machine
+	// afterClose, if set, tidies up once the system has stopped.
+	afterClose func() error
 }
 
 func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {
@@ -214,7 +216,11 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, t.system.close()) }()
+	defer func() {
+		if err = errors.Join(err, t.system.close()); t.afterClose != nil {
+			err = errors.Join(err, t.afterClose())
+		}
+	}()
 	if err := t.pin(ctx); err != nil {
 		return err
 	}

@@ -21,8 +21,6 @@ const (
 	largeRowBytes                    = 1 << 20
 	largeResultRows                  = 100_000
 	copiedRows                       = 10_000
-	// Without --ballast, "cold" has this many megabytes, in keys of one each.
-	defaultColdMB, coldRows, coldWidth = 100, 1000, 1000
 
 	fewClients, manyClients = 6, 96
 )
@@ -154,22 +152,4 @@ func readMany(ctx context.Context, c *client) error {
 		return fmt.Errorf("wrong answer: the ids of %s add up to %d", tag, sum)
 	}
 	return err
-}
-
-// cold picks rows evenly from a table that should be larger than the machine's memory.
-func (t *trial) cold(ctx context.Context) error {
-	keys := cmp.Or(t.BallastMB, defaultColdMB)
-	if err := t.stockItems(ctx, keys, coldRows, coldWidth); err != nil {
-		return err
-	}
-	return t.drills(ctx,
-		drill{"cold read", manyClients, func(ctx context.Context, c *client) error {
-			key, id := pick(keys), pick(coldRows)
-			result := c.prepared(ctx, "SELECT body FROM items WHERE key = $1 AND id = $2", int8s(int64(key), int64(id))).Read()
-			return compare(result, "SELECT 1", itemText(key, id, coldWidth))
-		}},
-		drill{"cold write", manyClients, func(ctx context.Context, c *client) error {
-			params := int8s(int64(pick(keys)), int64(pick(coldRows)))
-			return compare(c.prepared(ctx, "UPDATE items SET sold = sold + 1 WHERE key = $1 AND id = $2", params).Read(), "UPDATE 1")
-		}})
 }

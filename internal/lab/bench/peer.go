@@ -15,6 +15,7 @@ import (
 	"zoneproof/internal/creds"
 	"zoneproof/internal/lab/dev/network"
 	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -80,10 +81,11 @@ func saveCertificate(dir string) error {
 // sale has a third of the clients in the primary's zone, as zoneproof does. No replica read leaves its zone.
 func (p *peer) sale(shard int) onsale.Config {
 	primary, standbys := p.shards[shard][0], p.shards[shard][1:]
-	config := onsale.Config{URLs: []string{p.url(primary.near(bouncerPort))}}
+	port := terse.Choose[uint16](p.trial.experiment.cramped, postgresPort, bouncerPort)
+	config := onsale.Config{URLs: []string{p.url(primary.near(port))}}
 	for _, standby := range standbys {
-		config.URLs = append(config.URLs, p.url(primary.far(bouncerPort)))
-		config.ReplicaURLs = append(config.ReplicaURLs, p.url(standby.near(bouncerPort)))
+		config.URLs = append(config.URLs, p.url(primary.far(port)))
+		config.ReplicaURLs = append(config.ReplicaURLs, p.url(standby.near(port)))
 	}
 	return config
 }

@@ -138,6 +138,9 @@ func (s *stock) serve(ctx context.Context, role part, own map[string]string) err
 	path := s.workspace.ProgramPath
 	settings := postgres.DefaultSettings()
 	maps.Copy(settings, peerSettings)
+	if s.trial.experiment.cramped {
+		maps.Copy(settings, s.trial.coldSettings())
+	}
 	maps.Copy(settings, s.trial.Settings)
 	maps.Copy(settings, own)
 	maps.Copy(settings, map[string]string{
@@ -153,6 +156,9 @@ func (s *stock) serve(ctx context.Context, role part, own map[string]string) err
 	}
 	if err := s.launch(ctx, role, postgresPort, "data/postmaster.pid", "postgres", "-D", path("data")); err != nil {
 		return err
+	}
+	if s.trial.experiment.cramped {
+		return nil
 	}
 	return s.startBouncers(ctx, role)
 }
