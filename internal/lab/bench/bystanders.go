@@ -102,7 +102,7 @@ func (t *trial) annoy(ctx context.Context, a *application, n nuisance, keys []in
 // seats has many clients buy different seats of one event, from further and further away.
 func (t *trial) seats(ctx context.Context) error {
 	const clients, rows = 256, 20_000
-	if err := t.stockItems(ctx, 1, rows, smallWidth); err != nil {
+	if err := t.stockItems(ctx, 1, rows); err != nil {
 		return err
 	}
 	choose := func() try {

@@ -25,19 +25,19 @@ const (
 	fewClients, manyClients = 6, 96
 )
 
-func itemText(key, id, width int) string {
-	return fmt.Sprintf("%d:%d", key, id) + strings.Repeat(".", width-len(fmt.Sprintf("%d:%d", key, id)))
+func itemText(key, id int) string {
+	return fmt.Sprintf("%d:%d", key, id) + strings.Repeat(".", smallWidth-len(fmt.Sprintf("%d:%d", key, id)))
 }
 
 // stockItems fills the table with ids from 1 under each of the keys from 1.
-func (t *trial) stockItems(ctx context.Context, keys, rows, width int) error {
+func (t *trial) stockItems(ctx context.Context, keys, rows int) error {
 	statements := []string{"CREATE TABLE items (key bigint, id bigint, sold bigint NOT NULL DEFAULT 0, body text, PRIMARY KEY (key, id))"}
 	if t.side == Ours {
 		statements = append(statements, "SELECT zoneproof.shard_table('items', 'key')")
 	}
 	for key := 1; key <= keys; key++ {
 		statements = append(statements, fmt.Sprintf(
-			"INSERT INTO items (key, id, body) SELECT %d, id, rpad('%[1]d:' || id, %d, '.') FROM generate_series(1, %d) id", key, width, rows))
+			"INSERT INTO items (key, id, body) SELECT %d, id, rpad('%[1]d:' || id, %d, '.') FROM generate_series(1, %d) id", key, smallWidth, rows))
 	}
 	if err := execute(ctx, t.system.sale(0).URLs[0], append(statements, "VACUUM ANALYZE items")...); err != nil || t.side == Peer {
 		return err
@@ -48,7 +48,7 @@ func (t *trial) stockItems(ctx context.Context, keys, rows, width int) error {
 // withItems is an experiment on the small table.
 func withItems(drills ...drill) func(*trial, context.Context) error {
 	return func(t *trial, ctx context.Context) error {
-		if err := t.stockItems(ctx, smallKeys, smallRows, smallWidth); err != nil {
+		if err := t.stockItems(ctx, smallKeys, smallRows); err != nil {
 			return err
 		}
 		return t.drills(ctx, drills...)
@@ -57,7 +57,7 @@ func withItems(drills ...drill) func(*trial, context.Context) error {
 
 func readLiteral(ctx context.Context, conn *pgconn.PgConn) error {
 	key, id := pick(smallKeys), pick(smallRows)
-	return expect(ctx, conn, fmt.Sprintf("SELECT body FROM items WHERE key = %d AND id = %d", key, id), "SELECT 1", itemText(key, id, smallWidth))
+	return expect(ctx, conn, fmt.Sprintf("SELECT body FROM items WHERE key = %d AND id = %d", key, id), "SELECT 1", itemText(key, id))
 }
 
 var (
@@ -77,7 +77,7 @@ var (
 				return err
 			}
 		}
-		return expect(ctx, c.PgConn, "SELECT body FROM items WHERE key = 1 AND id = 1", "SELECT 1", itemText(1, 1, smallWidth))
+		return expect(ctx, c.PgConn, "SELECT body FROM items WHERE key = 1 AND id = 1", "SELECT 1", itemText(1, 1))
 	}}
 	simpleWrites = drill{"simple write", manyClients, func(ctx context.Context, c *client) error {
 		return expect(ctx, c.PgConn, fmt.Sprintf("UPDATE items SET sold = sold + 1 WHERE key = %d AND id = %d", pick(smallKeys), pick(smallRows)), "UPDATE 1")
@@ -93,7 +93,7 @@ var (
 	copying = drill{"COPY of 10,000 rows", fewClients / 2, func(ctx context.Context, c *client) error {
 		var rows bytes.Buffer
 		for key := range copiedRows {
-			fmt.Fprintf(&rows, "%d\t%d\t%s\n", -key, c.fresh(), itemText(key, 0, smallWidth))
+			fmt.Fprintf(&rows, "%d\t%d\t%s\n", -key, c.fresh(), itemText(key, 0))
 		}
 		tag, err := c.CopyFrom(ctx, &rows, "COPY items (key, id, body) FROM STDIN")
 		return compare(&pgconn.Result{CommandTag: tag, Err: err}, fmt.Sprint("COPY ", copiedRows))
@@ -120,7 +120,7 @@ func (c *client) prepared(ctx context.Context, sql string, params [][]byte) *pgc
 
 // large writes rows that don't compress, reads them, and reads many small ones at once.
 func (t *trial) large(ctx context.Context) error {
-	if err := t.stockItems(ctx, 1, largeResultRows, smallWidth); err != nil {
+	if err := t.stockItems(ctx, 1, largeResultRows); err != nil {
 		return err
 	}
 	var text strings.Builder

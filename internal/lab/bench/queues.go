@@ -36,7 +36,7 @@ func withApplication(size int, run func(t *trial, ctx context.Context, a *applic
 		if t.shards < 2 {
 			return errors.New("it needs at least two --shards")
 		}
-		if err := t.stockItems(ctx, smallKeys, smallRows, smallWidth); err != nil {
+		if err := t.stockItems(ctx, smallKeys, smallRows); err != nil {
 			return err
 		}
 		keys, err := t.keysByShard(ctx)

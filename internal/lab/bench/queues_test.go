@@ -16,7 +16,7 @@ func TestAnApplicationsSalesAreCheckedAgainstTheTable(t *testing.T) {
 	t.Parallel()
 	ctx, url := t.Context(), devtest.Share(t, dev.Options{Shards: 1, Routers: 1}).URL(0)
 	require.NoError(t, execute(ctx, url, "CREATE TABLE items (key bigint, id bigint, sold bigint, body text)",
-		"INSERT INTO items VALUES (1, 1, 0, '"+itemText(1, 1, smallWidth)+"')"))
+		"INSERT INTO items VALUES (1, 1, 0, '"+itemText(1, 1)+"')"))
 	run := new(trial)
 	a, err := run.newApplication(ctx, []string{url}, 4)
 	require.NoError(t, err)

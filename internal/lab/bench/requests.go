@@ -31,7 +31,7 @@ func (s statement) run(ctx context.Context, conn *pgx.Conn) (sells int, _ error)
 	if err := conn.QueryRow(ctx, s.sql, s.key, s.id).Scan(&body); err != nil {
 		return 1, err // which, for all that is known, it did
 	}
-	if want := itemText(s.key, s.id, smallWidth); body != want {
+	if want := itemText(s.key, s.id); body != want {
 		return 0, fmt.Errorf("wrong answer: %.20q in place of %.20q", body, want)
 	}
 	if s.sql == readSQL {
