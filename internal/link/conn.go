@@ -92,6 +92,8 @@ type Conn struct {
 	linger    *time.Timer
 	wake      chan struct{}
 	done      chan struct{}
+	// pen holds the spare buffer while nobody writes.
+	pen chan *bytes.Buffer
 
 	mu sync.Mutex
 	// sealed is to be written before queued. Nothing is added to its buffers, which would copy them.
@@ -110,6 +112,8 @@ func NewShared(raw net.Conn) *Conn { return open(raw, runtime.Gosched) }
 
 func open(raw net.Conn, beforeWrite func()) *Conn {
 	c := &Conn{raw: raw, version: versionOf(raw), queued: new(bytes.Buffer), wake: make(chan struct{}, 1), done: make(chan struct{})}
+	c.pen = make(chan *bytes.Buffer, 1)
+	c.pen <- new(bytes.Buffer)
 	c.Limit(MaxFrameBytes, maxQueuedBytes)
 	c.reader = bufio.NewReaderSize(countingReader{c}, readBytes)
 	c.linger = time.AfterFunc(time.Hour, c.flush)
@@ -190,27 +194,45 @@ func errTooLarge(size, limit int) error {
 
 // write sends whatever was queued while the last write was under way.
 func (c *Conn) write(before func()) {
-	batch := new(bytes.Buffer)
 	for range c.wake {
 		before()
-		c.due.Store(false)
-		c.mu.Lock()
-		sealed, err := c.sealed, c.err
-		batch, c.queued, c.sealed, c.sealedBytes = c.queued, batch, nil, 0
-		c.mu.Unlock()
-		for i := 0; i < len(sealed) && err == nil; i++ {
-			_, err = c.raw.Write(sealed[i])
-			sealed[i] = nil
-		}
-		if err == nil {
-			_, err = batch.WriteTo(c.raw)
-		}
-		if err != nil {
-			c.Fail(err)
+		if !c.writeQueued(<-c.pen) {
 			return
 		}
-		recycle(batch)
 	}
+}
+
+// writeAtOnce does the writer's work, if that is waiting for a core.
+func (c *Conn) writeAtOnce() {
+	if c.due.Load() {
+		select {
+		case batch := <-c.pen:
+			c.writeQueued(batch)
+		default:
+		}
+	}
+}
+
+// writeQueued takes the pen, and gives it back. It reports whether the connection lasts.
+func (c *Conn) writeQueued(batch *bytes.Buffer) bool {
+	c.due.Store(false)
+	c.mu.Lock()
+	sealed, err := c.sealed, c.err
+	batch, c.queued, c.sealed, c.sealedBytes = c.queued, batch, nil, 0
+	c.mu.Unlock()
+	for i := 0; i < len(sealed) && err == nil; i++ {
+		_, err = c.raw.Write(sealed[i])
+		sealed[i] = nil
+	}
+	if err == nil {
+		_, err = batch.WriteTo(c.raw)
+	}
+	if err != nil {
+		c.Fail(err)
+	}
+	recycle(batch)
+	c.pen <- batch
+	return err == nil
 }
 
 // Without spares, a large result would need a new buffer for each window.

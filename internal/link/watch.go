@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/pulse"
+	"zoneproof/internal/socket"
 )
 
 const (
@@ -95,14 +96,17 @@ func (c *Conn) Unwatch() {
 	c.watch.watchers--
 }
 
+// check writes its own pings. In a process that is short of CPU, a timer gets a core long before the writer, or the reader that
+// would answer the peer's. Each end would then take the other for silent.
 func (c *Conn) check() {
+	defer c.writeAtOnce()
 	w := &c.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	excused := w.strain.Excuses(time.Since(w.due))
 	if received := c.Received(); received != w.seen {
 		w.seen, w.silence, w.deafness, w.owed = received, 0, 0, false
-	} else if !c.reading.Load() && w.deafness < longestDeafness {
+	} else if c.Deaf() && w.deafness < longestDeafness {
 		w.deafness += checkInterval
 		c.Send(kindPing, unmeasured) // in place of the answers that it owes
 	} else if !excused || w.silence == 0 {
@@ -123,6 +127,20 @@ func (c *Conn) check() {
 		c.Ping() // once: TCP repeats it if need be
 	}
 	c.checkLater()
+}
+
+// Deaf says that this end is to blame if nothing has come: it isn't listening, or has yet to read what the kernel holds.
+func (c *Conn) Deaf() bool {
+	secured, ok := c.raw.(abrupt)
+	if !c.reading.Load() || !ok {
+		return !c.reading.Load()
+	}
+	bundler, ok := secured.NetConn().(*socket.Bundler)
+	if !ok {
+		return false
+	}
+	plain, ok := bundler.Conn.(*socket.Conn)
+	return ok && plain.Unread() > 0
 }
 
 // doubts reports whether a round trip should be measured again now.

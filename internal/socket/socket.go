@@ -96,3 +96,12 @@ func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error
 
 // SyscallConn implements syscall.Conn.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+
+// Unread counts the bytes that have arrived, and wait in the kernel.
+func (c *Conn) Unread() int {
+	var count int32
+	_ = c.raw.Control(func(fd uintptr) { // a closed connection has none
+		_, _, _ = syscall.RawSyscall(syscall.SYS_IOCTL, fd, syscall.TIOCINQ, uintptr(unsafe.Pointer(&count)))
+	})
+	return int(count)
+}

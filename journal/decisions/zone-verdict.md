@@ -36,3 +36,19 @@ Locks on a primary that fails over are lost, as in any failover.
 A router sends nothing while requests keep all three zones heard, and doesn't tick while every shard rests. Otherwise it pings one node of
 each zone, or four of one that stays quiet. In a model of 256 shards that is 165 pings a second from each router. A report goes once to each
 node of the other two zones.
+
+## A starved router is not a silent one
+
+On one-core routers with 30% stolen, a frozen zone stalled checkouts for 6.9 s. While the survivors took over the lost router's sessions,
+they ended their links to healthy nodes again and again, and the nodes ended them too. Go runs a timer long before a goroutine that the
+network has woken, or that has yielded. So a link's check came on time and excused nothing, while its reader and its writer waited.
+
+The check now asks the kernel for unread bytes before it counts a silence, and writes its ping itself. One thread with 18 watched links was
+kept busy for 4 s by goroutines that yield every 0.3 ms:
+
+| Goroutines | Links ended before | After |
+|---|---|---|
+| 300 | 11 | 0 |
+| 1,000 | 18 | 0 |
+| 2,000 | 18 | 0 |
+| 4,000 | 18 | 5, all by the node |

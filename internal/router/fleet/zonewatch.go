@@ -84,12 +84,7 @@ func (z *ZoneWatch) inUse() bool {
 
 func (z *ZoneWatch) tick(late time.Duration) {
 	signs := z.listen()
-	// One quiet tick is usual, and not worth a look at the machine.
-	doubts := slices.ContainsFunc(z.links[:], func(links []*nodeLink) bool {
-		return len(links) > 0 && !slices.ContainsFunc(links, (*nodeLink).justHeard)
-	})
-	crowded := z.fleet.config.Crowded
-	z.witness.Tick(signs, z.strain.ExcusesIf(pulse.Starved(late) || doubts && crowded != nil && crowded()) || doubts && pulse.Steady())
+	z.witness.Tick(signs, z.excuses(late))
 	for zone, count := range z.witness.Pings(signs) {
 		links := z.links[zone]
 		for i, first := 0, rand.IntN(max(len(links), 1)); i < min(count, len(links)); i++ {
@@ -131,7 +126,18 @@ func (z *ZoneWatch) listen() (signs [topology.Zones]zoneloss.Sign) {
 	return signs
 }
 
-func (l *nodeLink) justHeard() bool { return l.quietTicks <= 1 }
+// excuses reports whether a tick that came so late is not to be held against any zone.
+func (z *ZoneWatch) excuses(late time.Duration) bool {
+	const usualQuiet = 2 // a longer one is worth a look at the machine
+	var doubts, deaf bool
+	for _, links := range z.links {
+		if len(links) > 0 && !slices.ContainsFunc(links, func(l *nodeLink) bool { return l.quietTicks <= usualQuiet }) {
+			doubts, deaf = true, deaf || slices.ContainsFunc(links, func(l *nodeLink) bool { return l.conn.Deaf() })
+		}
+	}
+	crowded := z.fleet.config.Crowded
+	return z.strain.ExcusesIf(pulse.Starved(late) || doubts && crowded != nil && crowded()) || deaf || doubts && pulse.Steady()
+}
 
 func (z *ZoneWatch) report(zone topology.Zone) {
 	z.reports++
