@@ -42,7 +42,7 @@ func TestAFalseReportCostsOnlyReadsThatCanBeSentAgain(t *testing.T) {
 		dials := cl.nodes[0][c].dials.Load()
 
 		cl.muteZone(c, true)
-		time.Sleep(70 * time.Millisecond)
+		time.Sleep(75 * time.Millisecond) // a tick in which it was last heard, one in which none is, and five more
 		require.Equal(t, "c", cl.Zones.Silent())
 		require.Error(t, single.Err())
 		tried := ticket()
