@@ -71,6 +71,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	// Bare tables hide costs that real ones pay (journal/decisions/tame.md). Turn it on for a build that refuses the others.
 	flags.BoolVar(&config.Bare, "bare", false, bareUsage)
 	flags.Float64Var(&config.Lookups, "lookups", config.Lookups, "share of ordinary buyers who look for their orders on all shards")
+	flags.BoolVar(&config.SyncIndex, "sync-index", false, "make each checkout wait for its entry in the index of those lookups")
 	flags.StringVar(&binary, "binary", "", "run routers and nodes from this `file`, to time another release")
 	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers, and in cold")
 	flags.Float64Var(&config.Stolen, "stolen", config.Stolen, "share of the slow machine's CPU that is withheld in uneven")

@@ -163,6 +163,9 @@ type Index struct {
 	Type   KeyType `json:"type"`
 	// Ready is not set while it is being built. Writes keep it then, but no query can use it.
 	Ready bool `json:"ready,omitempty"`
+	// Async says that its entries follow their commits (rule 21a). It is then Filled in place of Ready, so that no earlier release uses it.
+	Async  bool `json:"async,omitempty"`
+	Filled bool `json:"filled,omitempty"`
 }
 
 // Default is the expression that a column gets if an INSERT gives it none.

@@ -19,7 +19,10 @@ const declarationsSQL = `
 	FROM pg_proc, unnest(proconfig) AS setting WHERE starts_with(setting, 'zoneproof.keeps_to_shard=') ORDER BY 1`
 
 // indexesSQL makes the global indexes. That comes before the rows, since each step of a load is a transaction.
-const indexesSQL = `SELECT format('SELECT zoneproof.global_index(%L, %L);', "table", "column") FROM zoneproof.indexes`
+// Release 0.3.1 has no column async.
+const indexesSQL = `
+	SELECT format('SELECT zoneproof.global_index(%L, %L%s);', "table", "column", CASE WHEN to_jsonb(i) ->> 'async' = 'true' THEN ', true' END)
+	FROM zoneproof.indexes i`
 
 // Dump describes the dumping of a cluster.
 type Dump struct {

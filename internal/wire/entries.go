@@ -42,6 +42,8 @@ type FindEntries struct {
 	Values []Value
 	// Primary forbids that.
 	Primary bool `cbor:",omitempty"`
+	// Async is for an asynchronous index, and goes with Primary. The answer also names the shards whose entries may be too late for it.
+	Async *Demand `cbor:",omitempty"`
 }
 
 // Found answers FindEntries.
@@ -51,7 +53,7 @@ type Found struct {
 	Unknown bool `cbor:",omitempty"`
 	// Before counts the prunes that had ended before the search, and After those that had begun by its end.
 	Before, After Prunes
-	// Lag is a replica's, as in a Standing.
+	// Lag is a replica's, as in a Standing, or the age of the oldest watermark that the answer rests on.
 	Lag time.Duration `cbor:",omitempty"`
 	// Shown stays in the node. It is no earlier than the tenure that the search saw.
 	Shown owners.Tenure `cbor:"-"`

@@ -56,19 +56,43 @@ type Given struct {
 // Routing is that of a call about a global index. An entry belongs to the shard that owns its value's hash.
 func (c *Call) Routing() owners.Routing {
 	r := owners.Routing{Tenure: c.Tenure, Shards: c.Shards}
+	for hash := range c.Hashes {
+		r.AddKey(hash)
+	}
 	switch {
-	case c.AddEntries != nil:
-		for _, entry := range c.AddEntries.Entries {
-			r.AddKey(entry.Value.Hash)
-		}
-	case c.FindEntries != nil:
-		for _, value := range c.FindEntries.Values {
-			r.AddKey(value.Hash)
-		}
 	case c.PruneEntries != nil:
 		r.Use, r.Hashes = owners.Named, c.PruneEntries.Range
 	case c.ScanValues != nil:
 		r.Use = owners.Whichever
 	}
 	return r
+}
+
+// Hashes yields those of the values that a call stores or looks up.
+func (c *Call) Hashes(yield func(uint64) bool) {
+	if c.FindEntries != nil {
+		for _, value := range c.FindEntries.Values {
+			if !yield(value.Hash) {
+				return
+			}
+		}
+	}
+	for _, addition := range c.Additions() {
+		for _, entry := range addition.Entries {
+			if !yield(entry.Value.Hash) {
+				return
+			}
+		}
+	}
+}
+
+// Additions has the entries that a call stores.
+func (c *Call) Additions() []*AddEntries {
+	switch {
+	case c.AddEntries != nil:
+		return []*AddEntries{c.AddEntries}
+	case c.Deliver != nil:
+		return c.Deliver.Additions
+	}
+	return nil
 }

@@ -68,6 +68,8 @@ type Config struct {
 	Bare bool `json:"bare,omitempty"`
 	// Lookups is the share of an ordinary sale's buyers who look for their orders on all shards.
 	Lookups float64 `json:"lookups,omitempty"`
+	// SyncIndex is as in onsale.Config.
+	SyncIndex bool `json:"sync_index,omitempty"`
 	// BallastMB is how much data shard 0 holds during planned failovers, and in "cold".
 	BallastMB int `json:"ballast_mb,omitempty"`
 	// Stolen is the share of the slow machine's CPU that is withheld in "uneven". Unseen keeps that from counting as stolen.

@@ -18,7 +18,7 @@ var tables = []struct{ name, columns string }{
 var (
 	findSchema  = &statement{"find_schema", `SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = 'zoneproof'`}
 	findBuyers  = &statement{"find_buyers", `SELECT 1 FROM pg_catalog.pg_attribute WHERE attrelid = 'onsale_orders'::regclass AND attname = 'buyer'`}
-	findGlobal  = &statement{"find_global", `SELECT 1 FROM pg_catalog.pg_proc WHERE proname = 'global_index' AND pronamespace::regnamespace::text = 'zoneproof'`}
+	findGlobal  = &statement{"find_global", `SELECT pronargs::bigint FROM pg_catalog.pg_proc WHERE proname = 'global_index' AND pronamespace::regnamespace::text = 'zoneproof'`}
 	listShards  = &statement{"list_shards", `SELECT 1 FROM zoneproof.shards()`}
 	findShard   = &statement{"find_shard", `SELECT zoneproof.shard_of($1::bigint)`}
 	insertEvent = &statement{"insert_event", `INSERT INTO onsale_events (event_id, capacity, remaining)
@@ -80,10 +80,14 @@ func (s *seller) prepareBuyers(c *conn) error {
 	if found, err = c.query(findGlobal); err != nil || len(found) == 0 { // release 0.1.0 and PostgreSQL have none
 		return err
 	}
+	kind := ""
+	if found[0] > 2 { // its arguments, of which release 0.3.1 has two
+		kind = fmt.Sprintf(", async => %t", !s.cfg.SyncIndex)
+	}
 	if found, err = c.query(listShards); err != nil || len(found) == 1 { // it could only name that shard
 		return err
 	}
-	return c.command("SELECT zoneproof.global_index('onsale_orders', 'buyer')")
+	return c.command("SELECT zoneproof.global_index('onsale_orders', 'buyer'" + kind + ")")
 }
 
 func (s *seller) createEvent(c *conn, rank int) error {

@@ -125,6 +125,7 @@ func additionOf(additions []*wire.AddEntries) (sql string, args []string) {
 }
 
 // FindEntries answers each search, on a standby too. An answer may name a shard twice.
+// Either all are for asynchronous indexes, or none.
 func FindEntries(ctx context.Context, conn *pgconn.PgConn, searches []*wire.FindEntries) ([]wire.Found, error) {
 	var indexes, hashes array
 	var askers []*wire.Found
@@ -136,8 +137,8 @@ func FindEntries(ctx context.Context, conn *pgconn.PgConn, searches []*wire.Find
 			askers = append(askers, &answers[i])
 		}
 	}
-	rows, err := queryOften(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2) UNION ALL SELECT NULL, zoneproof.read_bound('zoneproof.tenure_bound')",
-		indexes.text(), hashes.text())
+	rows, err := queryOften(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2, $3) UNION ALL SELECT NULL, zoneproof.read_bound('zoneproof.tenure_bound')",
+		indexes.text(), hashes.text(), strconv.FormatBool(searches[0].Async != nil))
 	if err != nil {
 		return nil, fmt.Errorf("find entries: %w", err)
 	}
@@ -180,13 +181,16 @@ func PruneEntries(ctx context.Context, conn *pgconn.PgConn, p *wire.PruneEntries
 	for _, hash := range p.Live {
 		live.addHash(hash)
 	}
-	return removeEntries(ctx, conn, "shard = $1 AND index = $2 AND hash BETWEEN $3 AND $4 AND date < $5 AND hash <> ALL ($6)",
+	return removeFrom(ctx, conn, "entries", "shard = $1 AND index = $2 AND hash BETWEEN $3 AND $4 AND date < $5 AND hash <> ALL ($6)",
 		fmt.Sprint(p.Shard), fmt.Sprint(p.Index), fmt.Sprintf(`\x%016x`, p.Range.First), fmt.Sprintf(`\x%016x`, p.Range.Last), fmt.Sprint(p.Floor), live.text())
 }
 
-// PruneDropped removes the entries of the indexes that were dropped.
+// PruneDropped removes the entries of the indexes that were dropped, and what the outbox has for those that no longer use it.
 func PruneDropped(ctx context.Context, conn *pgconn.PgConn) error {
-	return removeEntries(ctx, conn, "index = ANY (ARRAY(SELECT id FROM zoneproof.global_indexes WHERE relid IS NULL))")
+	if err := removeFrom(ctx, conn, "outbox", "index = ANY (ARRAY(SELECT id FROM zoneproof.global_indexes WHERE relid IS NULL OR ready))"); err != nil {
+		return err
+	}
+	return removeFrom(ctx, conn, "entries", "index = ANY (ARRAY(SELECT id FROM zoneproof.global_indexes WHERE relid IS NULL))")
 }
 
 // MarkEntriesLost has this shard answer no more lookups in the indexes that exist. The mark is an entry
@@ -218,10 +222,10 @@ func IndexesWithLostEntries(ctx context.Context, conn *pgconn.PgConn) (string, e
 	return string(row[0]), nil
 }
 
-// removeEntries takes a few at a time and waits for none, so it can't hold up AddEntries for long.
-func removeEntries(ctx context.Context, conn *pgconn.PgConn, condition string, args ...string) error {
-	sql := fmt.Sprintf(`DELETE FROM zoneproof.entries WHERE ctid = ANY (ARRAY(
-		SELECT ctid FROM zoneproof.entries WHERE %s LIMIT %d FOR UPDATE SKIP LOCKED)) RETURNING 1`, condition, wire.MaxEntries)
+// removeFrom takes a few entries at a time and waits for none, so it can't hold up AddEntries for long.
+func removeFrom(ctx context.Context, conn *pgconn.PgConn, table, condition string, args ...string) error {
+	sql := fmt.Sprintf(`DELETE FROM zoneproof.%s WHERE ctid = ANY (ARRAY(
+		SELECT ctid FROM zoneproof.%[1]s WHERE %s LIMIT %d FOR UPDATE SKIP LOCKED)) RETURNING 1`, table, condition, wire.MaxEntries)
 	for {
 		switch removed, err := query(ctx, conn, sql, args...); {
 		case err != nil:

@@ -105,17 +105,11 @@ func (s *Server) passEntriesHold(ctx context.Context, d *duty.Duty, call *wire.C
 }
 
 func entryHashes(call *wire.Call) (hashes []owners.Range) {
-	switch {
-	case call.PruneEntries != nil:
+	if call.PruneEntries != nil {
 		hashes = append(hashes, call.PruneEntries.Range)
-	case call.AddEntries != nil:
-		for _, entry := range call.AddEntries.Entries {
-			hashes = append(hashes, owners.Only(entry.Value.Hash))
-		}
-	case call.FindEntries != nil:
-		for _, value := range call.FindEntries.Values {
-			hashes = append(hashes, owners.Only(value.Hash))
-		}
+	}
+	for hash := range call.Hashes {
+		hashes = append(hashes, owners.Only(hash))
 	}
 	return hashes
 }

@@ -21,7 +21,8 @@ type lull struct {
 }
 
 func writesUnasked(call *wire.Call) bool {
-	return call.AddEntries != nil || call.PruneEntries != nil || call.CatchUp != nil || call.Forget != nil || call.LearnMap != nil ||
+	return call.AddEntries != nil || call.ListOutbox != nil || call.Deliver != nil ||
+		call.PruneEntries != nil || call.CatchUp != nil || call.Forget != nil || call.LearnMap != nil ||
 		call.TrustMap != nil || call.ExpectSteps != nil
 }
 

@@ -71,7 +71,7 @@ func (r *roles) latest() []string {
 func (r *roles) connect(config Config) backend.Connect {
 	return func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error) {
 		now, _ := config.Seat.Current()
-		own := map[string]string{schema.TakesEntries: "on"}
+		own := map[string]string{schema.TakesEntries: "on", schema.HasOutbox: "on"}
 		maps.Copy(own, params)
 		conn, err := config.Postgres.Connect(ctx, role, own)
 		if err != nil {

@@ -92,7 +92,7 @@ func (s *Session) route(p *portal) error {
 	case refusal != nil:
 		p.executor = new(merging)
 	case route.Lookup != nil && p.plan.Kind == plan.Query && !p.plan.Divided():
-		p.executor = &lookup{values: route.Lookup}
+		p.executor = &lookup{values: route.Lookup, async: route.AsyncLookup}
 	case p.place.Shards != nil:
 		p.executor = acrossShards(p.plan)
 	default:

@@ -8,6 +8,7 @@ import (
 type lookup struct {
 	scattered
 	values []wire.Value
+	async  bool
 }
 
 func (x *lookup) open(s *Session, p *portal) error {
@@ -23,7 +24,7 @@ func (x *lookup) run(s *Session, p *portal, maxRows uint32) error {
 
 func (x *lookup) narrow(s *Session, p *portal, alone bool, start func() error) error {
 	return s.Lookups.With(p.place.Reads && s.ReadsReplicas(alone), func() error {
-		shards, err := s.Lookups.Find(x.values)
+		shards, err := s.Lookups.Find(x.values, x.async)
 		if err != nil {
 			return err
 		}

@@ -52,6 +52,14 @@ func (f *Fleet) indexes() (all []wire.IndexID) {
 	return all
 }
 
+// HasAsyncIndex reports whether the catalog has an asynchronous one.
+func (f *Fleet) HasAsyncIndex() bool {
+	c := f.Catalog()
+	return c != nil && slices.ContainsFunc(c.Relations, func(r catalog.Relation) bool {
+		return slices.ContainsFunc(r.Indexes, func(index catalog.Index) bool { return index.Async })
+	})
+}
+
 func (f *Fleet) backfill(ctx context.Context, shard int, index wire.IndexID) error {
 	return f.scan(ctx, shard, index, func(p page) error {
 		return f.deal(ctx, p.whole, p.hashes, func(_ owners.Range, hashes []uint64) (call wire.Call, needed bool) {
@@ -123,8 +131,9 @@ func (f *Fleet) sweep(ctx context.Context, shard int, floor wire.Date) error {
 }
 
 // prune takes many pages, so that they share one wait: a replica of the shard may still show rows that a step has just taken (rule 33).
+// And a row that has just left a value must be found under its new one, whose entry may be late (rule 21a).
 func (f *Fleet) prune(ctx context.Context, shard int, floor wire.Date, pages []page) error {
-	if len(pages) > 0 && !f.MapSettled(f.Map()) && !chans.Sleep(ctx, mapSettling) {
+	if len(pages) > 0 && (!f.MapSettled(f.Map()) || f.HasAsyncIndex()) && !chans.Sleep(ctx, mapSettling) {
 		return context.Cause(ctx)
 	}
 	for _, p := range pages {

@@ -33,7 +33,9 @@ type Reader interface {
 	// OnPrimaries says that its transaction has left the replicas.
 	OnPrimaries() bool
 	// Search reads the index, or a replica of it.
-	Search(values []wire.Value, replica bool) (wire.Found, error)
+	Search(search wire.FindEntries) (wire.Found, error)
+	// Demand has what the session has written or seen, for an asynchronous index.
+	Demand() *wire.Demand
 	// Unsettled lists the shards on which a fresh replica may lack something that the session has written or seen.
 	// Others says that there may be more.
 	Unsettled() (shards []int, others bool)
@@ -94,24 +96,19 @@ func (l *Lookups) Key() uint64 { return l.made[0].values[0].Hash }
 
 // Find returns, in order, at least one shard, and all on which the statement could see a row with one
 // of some values. It gives one statement the same answer each time.
-func (l *Lookups) Find(values []wire.Value) ([]int, error) {
+func (l *Lookups) Find(values []wire.Value, async bool) ([]int, error) {
 	if i := slices.IndexFunc(l.made, func(made lookup) bool { return slices.Equal(made.values, values) }); i >= 0 {
 		return l.made[i].shards, nil
 	}
-	if !l.open {
+	if !l.open || async && !l.replica {
 		return l.reader.AllShards(), nil
 	}
 	if len(l.made) == 0 {
 		l.since = l.counts.Now()
 	}
-	// A replica of the index may lack the entries of rows that the token covers, or that the session has seen.
-	own, others := l.reader.Unsettled()
-	replica := l.replica && len(own) <= maxTokenShards && !others
-	if !replica {
-		own = nil
-	}
+	search, own := l.searchFor(values, async)
 	sent := time.Now()
-	found, err := l.reader.Search(values, replica)
+	found, err := l.reader.Search(search)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +122,18 @@ func (l *Lookups) Find(values []wire.Value) ([]int, error) {
 	slices.Sort(shards)
 	l.made = append(l.made, lookup{values, slices.Compact(shards), found.Before, found.Tenures})
 	return l.made[len(l.made)-1].shards, nil
+}
+
+// searchFor also returns the shards to ask whatever that finds. A replica of the index may lack the
+// entries of rows that the token covers, or that the session has seen.
+func (l *Lookups) searchFor(values []wire.Value, async bool) (_ wire.FindEntries, own []int) {
+	if async {
+		return wire.FindEntries{Values: values, Primary: true, Async: l.reader.Demand()}, nil
+	}
+	if own, others := l.reader.Unsettled(); l.replica && len(own) <= maxTokenShards && !others {
+		return wire.FindEntries{Values: values}, own
+	}
+	return wire.FindEntries{Values: values, Primary: true}, nil
 }
 
 // Confirm follows a global snapshot. If it fails, it ends the statements that have paused.
@@ -167,7 +176,7 @@ func (l *Lookups) compare(round snapshot.Round) error {
 		if len(made.shards) == l.reader.Map().Shards() {
 			continue
 		}
-		now, err := l.reader.Search(made.values, false)
+		now, err := l.reader.Search(wire.FindEntries{Values: made.values, Primary: true})
 		if err != nil {
 			return err
 		}

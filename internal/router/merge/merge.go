@@ -32,7 +32,7 @@ type Shards interface {
 	// Fetch returns further rows of that statement.
 	Fetch(shards []int, rows int) ([]Page, error)
 	// Find returns the shards that may have a row with one of some indexed values.
-	Find(values []wire.Value) ([]int, error)
+	Find(values []wire.Value, async bool) ([]int, error)
 	// Hold fails if the router can't spare so many bytes for rows that are kept.
 	Hold(bytes int) error
 	// Interrupted fails once the statement is canceled or has timed out, or its client has gone.

@@ -68,7 +68,7 @@ func (r *run) shardsOf(st *step) ([]int, error) {
 	switch route.Target {
 	case plan.AllShards:
 		if route.Lookup != nil {
-			return r.Shards.Find(route.Lookup)
+			return r.Shards.Find(route.Lookup, route.AsyncLookup)
 		}
 		for shard := range r.Owners.Shards() {
 			route.Shards = append(route.Shards, shard)

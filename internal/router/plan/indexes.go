@@ -27,6 +27,7 @@ type indexedSlot struct {
 type indexGroup struct {
 	keyGroup
 	index uint32
+	async bool
 }
 
 // indexUses has the columns with a global index that a query reads, and the values that it stores in any.
@@ -43,7 +44,7 @@ func (u *indexUses) addIndexed(s *scan, events catalog.Events) {
 	for i := range s.relation.Indexes {
 		index := &s.relation.Indexes[i]
 		at := slices.IndexFunc(s.Columns, func(c confine.Column) bool { return c.Name == index.Column })
-		if at < 0 || !index.Ready {
+		if at < 0 || !index.Ready && !index.Filled {
 			continue
 		}
 		own := u.NewSlot(index.Type)
@@ -60,7 +61,7 @@ func (u *indexUses) noteStored(target scan, value func(column string) confine.Op
 	}
 	for i := range target.relation.Indexes {
 		index := &target.relation.Indexes[i]
-		if stored := u.Derive(value(index.Column)); stored != confine.NoSlot {
+		if stored := u.Derive(value(index.Column)); stored != confine.NoSlot && !index.Async {
 			u.stored = append(u.stored, indexedSlot{index: index, slot: stored})
 		}
 	}
@@ -69,7 +70,7 @@ func (u *indexUses) noteStored(target scan, value func(column string) confine.Op
 // placeIndexes follows the rest of the placement. Driver is noSlot unless the statement scatters.
 func (u *indexUses) placeIndexes(place *placement, confined []*confine.Seed, driver confine.Slot) {
 	group := func(x indexedSlot) indexGroup {
-		return indexGroup{keyGroup{x.index.Type, confined[x.slot].Values}, x.index.ID}
+		return indexGroup{keyGroup{x.index.Type, confined[x.slot].Values}, x.index.ID, x.index.Async}
 	}
 	for _, x := range u.stored {
 		if confined[x.slot] != nil {
@@ -81,8 +82,9 @@ func (u *indexUses) placeIndexes(place *placement, confined []*confine.Seed, dri
 	}
 	for _, x := range u.indexed {
 		if confined[x.slot] != nil && u.Spend(len(u.Slots)) && u.Flood([]confine.Seed{{Slot: x.key}})[driver] != nil {
-			place.lookup = []indexGroup{group(x)}
-			return
+			if place.lookup = []indexGroup{group(x)}; !x.index.Async { // which would not serve primaries
+				return
+			}
 		}
 	}
 }
@@ -109,7 +111,7 @@ func (p *Plan) routeAll(empty keySet) Route {
 	if ok && len(values) == 0 { // NULL equals nothing
 		return p.routeTo(&empty)
 	}
-	return Route{Target: AllShards, Lookup: values, Basis: keyless}
+	return Route{Target: AllShards, Lookup: values, AsyncLookup: p.placement.lookup[0].async, Basis: keyless}
 }
 
 // planGlobalIndex plans a call of zoneproof.global_index.

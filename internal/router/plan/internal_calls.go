@@ -15,7 +15,7 @@ import (
 // internalFunctions each do one shard's share of something that a router does on all. They run as the client's role, so no privilege can hide them.
 var internalFunctions = terse.SetOf(`setval draw
 	take_edits repeat_edits repeat_locks begin_rounds note_equal_copies
-	assign_key assign_copies register_global_index open_empty_index finish_index_concurrently withdraw_index
+	assign_key assign_copies register_global_index put_in_outbox post_entry open_empty_index finish_index_concurrently withdraw_index
 	survey_table mute_table shard_tables rewind_sequences delete_leaving fetch_leaving store_arrivals finish_sharding
 	oblige reserve_keys outlast_reservations find_rivals list_keys mark_validated renew_constraints renumber retire_uniques lift_triggers report_key report_new_keys report_mend report_leaver report_unique
 	is_taken sees_all_rows has_rows rows_to_copy held_rows read_keys keep_keys continue_as_owner`)

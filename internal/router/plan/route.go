@@ -51,7 +51,9 @@ type Route struct {
 	Listed bool
 	Hashes []uint64
 	// Lookup may be set for AllShards. Only the shards that have a row with one of these values matter.
-	Lookup []wire.Value
+	// AsyncLookup says that their index is asynchronous.
+	Lookup      []wire.Value
+	AsyncLookup bool
 	// Stores may be set for OneShard. The statement is likely to need entries for these values.
 	Stores []wire.Value
 }

@@ -28,7 +28,7 @@ type Cluster interface {
 	// Replica returns nil if none will do.
 	Replica(shard int, t *fleet.Ticket) Stream
 	AddEntries(ctx context.Context, shard int, entries []wire.Entry, t fleet.Ticket) error
-	FindShards(ctx context.Context, values []wire.Value, replica bool, t fleet.Ticket) wire.Found
+	FindShards(ctx context.Context, search wire.FindEntries, t fleet.Ticket) wire.Found
 	Shun(shard int)
 	Shunned(shard int) bool
 	Across(shards []int, changes *footprint.Footprint) (gid string, _ twophase.Decider)

@@ -19,16 +19,27 @@ func (r indexReader) AvailableShard(preferred int) int { return r.co.AvailableSh
 
 func (r indexReader) OnPrimaries() bool { return r.co.Tx.onPrimaries }
 
-func (r indexReader) Search(values []wire.Value, replica bool) (wire.Found, error) {
+func (r indexReader) Search(search wire.FindEntries) (wire.Found, error) {
 	co := r.co
 	co.Interrupt.Watch()
 	ticket := fleet.Ticket{Arrived: co.arrival()}
 	defer co.Waiting.End(co.Waiting.Begin())
-	found := co.fleet.FindShards(co.Interrupt.Ctx, values, replica, ticket)
+	found := co.fleet.FindShards(co.Interrupt.Ctx, search, ticket)
 	return found, context.Cause(co.Interrupt.Ctx)
 }
 
 func (r indexReader) Unsettled() (shards []int, others bool) { return r.co.token.Unsettled() }
+
+func (r indexReader) Demand() *wire.Demand {
+	token := &r.co.token
+	shards, others := token.Unsettled()
+	demand := &wire.Demand{Everything: others || token.InDoubt()}
+	for _, shard := range shards {
+		position := max(token.After(shard), token.AfterSights(shard, r)) // which is no replica
+		demand.Positions = append(demand.Positions, wire.ShardPosition{Shard: shard, Vouch: token.LatestVouch(shard), Position: position})
+	}
+	return demand
+}
 
 func (r indexReader) Written() (shards []int) {
 	for _, p := range r.co.Tx.parts {

@@ -16,7 +16,7 @@ type scriptedIndex struct {
 	answers []wire.Found
 }
 
-func (c *scriptedIndex) FindShards(context.Context, []wire.Value, bool, fleet.Ticket) wire.Found {
+func (c *scriptedIndex) FindShards(context.Context, wire.FindEntries, fleet.Ticket) wire.Found {
 	next := c.answers[0]
 	c.answers = c.answers[min(1, len(c.answers)-1):]
 	return next
@@ -40,7 +40,7 @@ func TestALookupStartsOverUnlessItsIndexStoodStill(t *testing.T) {
 		co.fleet = &scriptedIndex{c, test.answers}
 		var asked [][]int
 		require.NoError(t, co.Lookups.With(false, func() error {
-			shards, err := co.Lookups.Find([]wire.Value{{Index: 1}})
+			shards, err := co.Lookups.Find([]wire.Value{{Index: 1}}, false)
 			require.NoError(t, err)
 			asked = append(asked, shards)
 			// These shards tell no counts, so any of them may have committed.

@@ -178,7 +178,7 @@ func (o Obligations) Written() []int { return indexReader(o).Written() }
 func (o Obligations) FindShards(values []wire.Value) ([]int, error) {
 	defer o.co.watchWait(nil)()
 	defer o.co.NoteInput()
-	found, err := indexReader(o).Search(values, false)
+	found, err := indexReader(o).Search(wire.FindEntries{Values: values, Primary: true})
 	if found.Unknown {
 		return o.co.AllShards(), err
 	}

@@ -166,8 +166,9 @@ DECLARE
     former zoneproof.global_indexes;
 BEGIN
     FOR former IN SELECT * FROM zoneproof.global_indexes WHERE id = ANY (ids) ORDER BY attnum LOOP
-        UPDATE zoneproof.global_indexes SET relid = NULL, ready = false WHERE id = former.id;
-        INSERT INTO zoneproof.global_indexes (id, relid, attnum) SELECT max(id) + 1, former.relid, former.attnum FROM zoneproof.global_indexes HAVING former.declared;
+        UPDATE zoneproof.global_indexes SET relid = NULL, ready = false, filled = false WHERE id = former.id;
+        INSERT INTO zoneproof.global_indexes (id, relid, attnum, async)
+        SELECT max(id) + 1, former.relid, former.attnum, former.async FROM zoneproof.global_indexes HAVING former.declared;
     END LOOP;
 END $$;
 
@@ -210,7 +211,7 @@ BEGIN
                 ELSE 'It is invalid, so drop it first.' END);
         ELSIF known.id IS NULL THEN
             INSERT INTO zoneproof.global_indexes (id, relid, attnum, ready, declared) SELECT coalesce(max(id), 0) + 1, t.relid, s.anchor, true, false FROM zoneproof.global_indexes
-            ON CONFLICT (relid, attnum) DO UPDATE SET ready = true RETURNING id INTO anchored;
+            ON CONFLICT (relid, attnum) DO UPDATE SET ready = true, async = false, filled = false RETURNING id INTO anchored;
             INSERT INTO zoneproof.uniques (id, relid, columns, predicate, anchor, indexid)
             SELECT greatest(max(id), above) + 1, t.relid, s.columns, s.predicate, anchored, s.index FROM zoneproof.uniques RETURNING id INTO registered;
             PERFORM zoneproof.report_constraint('u', registered);

@@ -2,7 +2,7 @@
 
 CREATE OR REPLACE VIEW zoneproof.indexed_columns AS
 SELECT i.id, i.relid, i.ready, a.attname, zoneproof.key_type(a.atttypid) AS key_type,
-    c.collisdeterministic IS NOT false AS deterministic, i.leaves AS known, zoneproof.leaves_of(i.relid) AS leaves, i.declared
+    c.collisdeterministic IS NOT false AS deterministic, i.leaves AS known, zoneproof.leaves_of(i.relid) AS leaves, i.declared, i.async, i.filled
 FROM zoneproof.global_indexes i
 JOIN pg_attribute a ON a.attrelid = i.relid AND a.attnum = i.attnum AND NOT a.attisdropped
 LEFT JOIN pg_collation c ON c.oid = a.attcollation;
@@ -24,6 +24,28 @@ BEGIN
         'Finish the upgrade, or drop the index with zoneproof.drop_global_index.');
 END $$;
 
+-- Any role can call this, since an entry too many does no harm. It has no search_path, which would cost more than the insert.
+CREATE OR REPLACE FUNCTION zoneproof.put_in_outbox(index integer, hash bytea) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    INSERT INTO zoneproof.outbox VALUES (pg_catalog.pg_current_xact_id(), index,
+        pg_catalog.substr(pg_catalog.byteacat(hash, '\x0000000000000000'::pg_catalog.bytea), 1, 8),
+        pg_catalog.pg_sequence_last_value('zoneproof.entry_floor'));
+    RETURN false;
+END $$;
+
+-- The condition for an asynchronous index (rule 21a). A node of release 0.3.1 empties no outbox, so there the entry comes first.
+CREATE OR REPLACE FUNCTION zoneproof.post_entry(index integer, key anyelement, was anyelement DEFAULT NULL) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF key IS NULL OR key OPERATOR(pg_catalog.=) was THEN
+        RETURN false;
+    ELSIF pg_catalog.current_setting('zoneproof.has_outbox', true) OPERATOR(pg_catalog.=) 'on' THEN
+        RETURN zoneproof.put_in_outbox(index, zoneproof.hash(key));
+    END IF;
+    RETURN zoneproof.report_entry(index, key);
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.never_called() RETURNS trigger
 LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
 
@@ -31,7 +53,7 @@ CREATE OR REPLACE VIEW zoneproof.index_triggers (relid, name, definition) AS
 SELECT relid, name, format('TRIGGER %I %s ON %s FOR EACH ROW WHEN (zoneproof.%s) EXECUTE FUNCTION zoneproof.never_called()', name, event, relid::regclass, condition)
 FROM (
     SELECT relid, format('zoneproof_index_%s_%s', id, event), 'AFTER ' || upper(event),
-        format('report_entry(%s, new.%I%s)', id, attname, CASE WHEN event = 'update' THEN format(', old.%I', attname) END)
+        format('%s_entry(%s, new.%I%s)', CASE WHEN async THEN 'post' ELSE 'report' END, id, attname, CASE WHEN event = 'update' THEN format(', old.%I', attname) END)
     FROM zoneproof.indexed_columns, unnest('{insert,update}'::text[]) AS event
     UNION ALL TABLE zoneproof.unique_triggers UNION ALL TABLE zoneproof.foreign_key_triggers) AS wanted (relid, name, event, condition);
 
@@ -79,7 +101,7 @@ BEGIN
     -- DROP INDEX CONCURRENTLY ends shard by shard, and the others count on this one's ids and entries until then: see retire_uniques.
     DELETE FROM zoneproof.uniques WHERE id IN (SELECT id FROM zoneproof.unique_indexes WHERE indexes IS NULL)
         AND (dropped OR anchor NOT IN (SELECT id FROM zoneproof.indexed_columns) OR zoneproof.repeats_lost_ddl());
-    UPDATE zoneproof.global_indexes SET relid = NULL, ready = false
+    UPDATE zoneproof.global_indexes SET relid = NULL, ready = false, filled = false
     WHERE relid IS NOT NULL AND id NOT IN (SELECT id FROM zoneproof.indexed_columns WHERE declared UNION ALL SELECT anchor FROM zoneproof.uniques);
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.index_violations;
     UPDATE zoneproof.global_indexes i SET leaves = x.leaves FROM zoneproof.indexed_columns x WHERE x.id = i.id AND known IS DISTINCT FROM x.leaves;

@@ -125,7 +125,8 @@ BEGIN
                 SELECT hook ->> 'sql' FROM jsonb_array_elements(hooks) AS hook WHERE hook ->> 'sql' = 'SELECT zoneproof.checks_clock()') AS unseen (sql)));
     ELSIF EXISTS (SELECT FROM zoneproof.global_indexes WHERE relid = relation) THEN
         document := document || jsonb_build_object('indexes', (
-            SELECT jsonb_agg(jsonb_build_object('id', id, 'column', attname, 'type', key_type, 'ready', ready) ORDER BY id)
+            SELECT jsonb_agg(jsonb_build_object('id', id, 'column', attname, 'type', key_type, 'ready', ready,
+                'async', nullif(async, false), 'filled', nullif(filled, false)) ORDER BY id)
             FROM zoneproof.indexed_columns WHERE relid = relation AND key_type IS NOT NULL), 'uniques', zoneproof.describe_uniques(relation));
     END IF;
     RETURN jsonb_strip_nulls(document || jsonb_build_object('foreign_keys',

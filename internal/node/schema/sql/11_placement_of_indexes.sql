@@ -12,24 +12,27 @@ BEGIN
     RETURN (SELECT attnum FROM pg_attribute WHERE attrelid = target AND attname = target_column AND attnum <> t.key);
 END $$;
 
-CREATE OR REPLACE FUNCTION zoneproof.register_global_index("table" regclass, "column" text) RETURNS integer
+-- A null keeps the kind of an index that exists. Another kind takes another id, but a unique key's entries always come first.
+CREATE OR REPLACE FUNCTION zoneproof.register_global_index("table" regclass, "column" text, asynchronous boolean DEFAULT NULL) RETURNS integer
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     number smallint := zoneproof.indexable("table", "column");
 BEGIN
-    INSERT INTO zoneproof.global_indexes (id, relid, attnum)
-    SELECT coalesce(max(id), 0) + 1, "table", number FROM zoneproof.global_indexes HAVING number IS NOT NULL
+    UPDATE zoneproof.global_indexes SET relid = NULL, ready = false, filled = false
+    WHERE relid = "table" AND attnum = number AND async <> asynchronous AND id NOT IN (SELECT anchor FROM zoneproof.uniques);
+    INSERT INTO zoneproof.global_indexes (id, relid, attnum, async)
+    SELECT coalesce(max(id), 0) + 1, "table", number, asynchronous IS TRUE FROM zoneproof.global_indexes HAVING number IS NOT NULL
     ON CONFLICT (relid, attnum) DO UPDATE SET declared = true;
-    RETURN (SELECT id FROM zoneproof.global_indexes WHERE relid = "table" AND attnum = number AND NOT ready);
+    RETURN (SELECT id FROM zoneproof.global_indexes WHERE relid = "table" AND attnum = number AND NOT ready AND NOT filled);
 END $$;
 
 -- A router runs this as DDL, writes the entries of the rows that exist, and then
 -- runs open_global_index. This returns the index's id, or null if there is nothing to do.
 -- Creating the triggers waits for the table's writers.
-CREATE OR REPLACE FUNCTION zoneproof.start_global_index("table" regclass, "column" text) RETURNS integer
+CREATE OR REPLACE FUNCTION zoneproof.start_global_index("table" regclass, "column" text, async boolean DEFAULT NULL) RETURNS integer
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    started integer := zoneproof.register_global_index("table", "column");
+    started integer := zoneproof.register_global_index("table", "column", async);
 BEGIN
     PERFORM zoneproof.repair_tables();
     RETURN started;
@@ -42,7 +45,7 @@ BEGIN
     IF NOT FOUND THEN
         RAISE undefined_object USING MESSAGE = 'the global index was dropped while it was being built';
     END IF;
-    UPDATE zoneproof.global_indexes SET ready = true WHERE id = index;
+    UPDATE zoneproof.global_indexes SET ready = NOT async, filled = async WHERE id = index;
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.open_empty_index(index integer) RETURNS void
@@ -56,10 +59,10 @@ BEGIN
 END $$;
 
 -- This runs only in a transaction block. Outside one, a router takes the steps above.
-CREATE OR REPLACE FUNCTION zoneproof.global_index("table" regclass, "column" text) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.global_index("table" regclass, "column" text, async boolean DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM zoneproof.open_empty_index(zoneproof.start_global_index("table", "column"));
+    PERFORM zoneproof.open_empty_index(zoneproof.start_global_index("table", "column", async));
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.drop_global_index("table" regclass, "column" text) RETURNS void
@@ -75,7 +78,7 @@ END $$;
 
 -- For users to read, the oldest first.
 CREATE OR REPLACE VIEW zoneproof.indexes AS
-SELECT relid::regclass AS "table", attname AS "column", ready FROM zoneproof.indexed_columns WHERE declared ORDER BY id;
+SELECT relid::regclass AS "table", attname AS "column", ready OR filled AS ready, async FROM zoneproof.indexed_columns WHERE declared ORDER BY id;
 GRANT SELECT ON zoneproof.indexes TO PUBLIC;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.indexable FROM PUBLIC;

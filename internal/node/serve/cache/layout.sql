@@ -13,7 +13,7 @@ WITH RECURSIVE lineage (relation, ancestor) AS (
             OR c.relnamespace = 'pg_catalog'::regnamespace OR c.relpersistence <> 'p' OR c.relam NOT IN (0, 2),
         -- No inert read uses these without naming them. A long value changes only with its row.
         'Listed', CASE WHEN c.relnamespace = 'zoneproof'::regnamespace
-            THEN c.relname IN ('decisions', 'edits', 'entries', 'last_checks', 'lock_grants', 'lock_recalls', 'rounds')
+            THEN c.relname IN ('decisions', 'edits', 'entries', 'last_checks', 'lock_grants', 'lock_recalls', 'outbox', 'rounds')
             ELSE c.oid >= 16384 END,
         -- That of the catalog's version is left out, since no layout outlasts a change to it.
         'File', CASE WHEN c.relkind IN ('r', 'm', 't') AND c.oid <> 'zoneproof.ddl'::regclass THEN json_build_object(

@@ -1,6 +1,7 @@
 package commits
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -135,5 +136,18 @@ func (s *replyHolds) holds(a answer) bool {
 		default:
 			s.remove(s.open[i])
 		}
+	}
+}
+
+// WritesUnderWay returns a test of whether those that may be committing now are over. Every later snapshot then has each commit that is in the WAL now.
+func (o *Order) WritesUnderWay() (over func() bool) {
+	s := &o.replies
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	writes := slices.Collect(maps.Keys(s.writes))
+	return func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return !slices.ContainsFunc(writes, func(write *wire.Span) bool { _, open := s.writes[write]; return open })
 	}
 }

@@ -184,7 +184,9 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 }
 
 // Find is that of a merge.Shards.
-func (m *merging) Find(values []wire.Value) ([]int, error) { return m.s.Lookups.Find(values) }
+func (m *merging) Find(values []wire.Value, async bool) ([]int, error) {
+	return m.s.Lookups.Find(values, async)
+}
 
 func (m *merging) Interrupted() error {
 	m.s.Interrupt.Watch()

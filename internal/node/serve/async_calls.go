@@ -1,0 +1,67 @@
+package serve
+
+import (
+	"context"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/asyncindex"
+	"zoneproof/internal/owners"
+	"zoneproof/internal/wire"
+)
+
+// A primary answers these for asynchronous global indexes (rule 21a).
+
+func (s *Server) listOutbox(ctx context.Context, d *duty.Duty, call *wire.ListOutbox) (answer wire.Answer, _ error) {
+	box := &s.keeper.feeds.Of(d.Primary).Outbox
+	outranked := box.Outranked(call)
+	if call.Lease == 0 {
+		return wire.Answer{Listing: &wire.Listing{Outranked: outranked}}, nil
+	}
+	if endOf(d) == nil || !s.migrated(d) {
+		return answer, duty.ErrEnded
+	}
+	order, err := s.orderOf(d)
+	if err != nil {
+		return answer, err
+	}
+	if s.config.whyFull() != "" {
+		call.Stored = nil
+	}
+	listing, err := box.List(d.Primary, order, call, func(work asyncindex.Work) (wire.Listing, error) { return withOwn(s.own, d, work) })
+	if err != nil {
+		return answer, err
+	}
+	listing.Outranked, listing.Through.Shard, listing.Through.Vouch = outranked, s.config.Shard, d.Status.Vouch
+	answer.Listing = &listing
+	answer.Durable, err = vet(ctx, d)
+	return answer, err
+}
+
+// takeDelivery passes the gate only for entries, which their outboxes will then forget.
+func (s *Server) takeDelivery(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
+	if additions := call.Additions(); additions != nil {
+		if err = s.addEntries(d, additions); err == nil {
+			answer.Durable, err = vet(ctx, d)
+		}
+	}
+	if err == nil {
+		answer.Receipt = s.keeper.feeds.Of(d.Primary).Watermarks.Raise(call.Tenure, call.Deliver.Watermarks)
+	}
+	return answer, err
+}
+
+// searchAsync counts on answerRouted to refuse its answer if the values have moved since the call's tenure.
+func (s *Server) searchAsync(ctx context.Context, d *duty.Duty, call *wire.Call) (*wire.Found, error) {
+	rows := call.Routing().Rows
+	behind, lag := s.keeper.feeds.Of(d.Primary).Watermarks.Behind(ctx, &asyncindex.Lookup{
+		Demand: *call.FindEntries.Async, Shards: int(call.Shards),
+		Kept: func(since owners.Tenure) bool {
+			h := s.tenures.Known(d)
+			return h != nil && since <= h.Tenure() && !h.Moved(&rows, since)
+		},
+	})
+	found, err := s.keeper.asyncSearches.join(s.own, d, call.FindEntries, schema.FindEntries)
+	found.Shards, found.Lag = append(found.Shards, behind...), lag
+	return &found, err
+}
