@@ -219,8 +219,22 @@ func (u *upgrade) makeIndexAndCopies() {
 	u.query("CREATE TABLE claims (k int, owner int)")
 	u.query("SELECT zoneproof.shard_table('claims', 'k')")
 	u.query("SELECT zoneproof.global_index('claims', 'owner')")
+	u.query("ALTER TABLE claims ADD payer int")
+	u.query("SELECT zoneproof.global_index('claims', 'payer', async => true)")
 	u.query("CREATE TABLE halls (id int PRIMARY KEY)")
 	u.query("SELECT zoneproof.reference_table('halls')")
+}
+
+// requirePayersFound gives each payer one row, so that only the asynchronous index or the token can lead to it.
+func (u *upgrade) requirePayersFound(router int) {
+	u.query("SET zoneproof.read_from = 'replica'")
+	for k := range 10 {
+		u.query("INSERT INTO claims (k, payer) VALUES ($1, $2)", k, 10*router+k)
+	}
+	for payer := range 10 * (router + 1) {
+		require.Len(u.t, u.query("SELECT k FROM claims WHERE payer = $1", payer), 1, payer)
+	}
+	u.query("RESET zoneproof.read_from")
 }
 
 // writeNewIndexAndCopies writes those that this build made, through each router.
@@ -228,6 +242,7 @@ func (u *upgrade) writeNewIndexAndCopies() {
 	for router := range routers {
 		u.connect(router)
 		u.query("INSERT INTO claims SELECT k, 7 FROM generate_series(1, 10) k")
+		u.requirePayersFound(router)
 		u.query("INSERT INTO halls VALUES ($1)", router)
 		require.Len(u.t, u.query("SELECT k FROM claims WHERE owner = 7"), 10*(router+1))
 		require.Len(u.t, u.query("SELECT id FROM halls, zoneproof.shards()"), shards*(router+1))

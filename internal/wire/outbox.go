@@ -37,6 +37,8 @@ type Listing struct {
 	// Its snapshot has every commit up to Through, and every one that any shard had shown by Unsettled before the call.
 	Through   ShardPosition
 	Unsettled time.Duration `cbor:",omitempty"`
+	// Calm says that each commit across shards up to Through is over 5 s old.
+	Calm bool `cbor:",omitempty"`
 }
 
 // ShardPosition is a position in a shard's WAL, which counts only under the latest vouch.
@@ -55,6 +57,7 @@ type Watermark struct {
 	_         struct{} `cbor:",toarray"`
 	Through   ShardPosition
 	Unsettled time.Duration
+	Calm      bool
 	After     Receipt
 }
 
@@ -67,6 +70,8 @@ type Deliver struct {
 // Demand is what a lookup must see, beside the commits that are 5 s old (rules 3 and 4).
 type Demand struct {
 	Positions []ShardPosition `cbor:",omitempty"`
+	// Met adds the other shards' parts of the commits up to these.
+	Met []ShardPosition `cbor:",omitempty"`
 	// Everything adds all that any shard had shown before the call.
 	Everything bool `cbor:",omitempty"`
 }

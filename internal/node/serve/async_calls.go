@@ -18,9 +18,6 @@ func (s *Server) listOutbox(ctx context.Context, d *duty.Duty, call *wire.ListOu
 	if call.Lease == 0 {
 		return wire.Answer{Listing: &wire.Listing{Outranked: outranked}}, nil
 	}
-	if endOf(d) == nil || !s.migrated(d) {
-		return answer, duty.ErrEnded
-	}
 	order, err := s.orderOf(d)
 	if err != nil {
 		return answer, err
@@ -33,6 +30,7 @@ func (s *Server) listOutbox(ctx context.Context, d *duty.Duty, call *wire.ListOu
 		return answer, err
 	}
 	listing.Outranked, listing.Through.Shard, listing.Through.Vouch = outranked, s.config.Shard, d.Status.Vouch
+	listing.Calm = d.Log.Calm() > asyncindex.LongCalm
 	answer.Listing = &listing
 	answer.Durable, err = vet(ctx, d)
 	return answer, err

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
 )
 
 // sights has how far a session has seen into each shard's history, so that no replica shows it less (rule 4).
@@ -44,6 +45,27 @@ func (t *Session) Unsettled() (shards []int, others bool) {
 		}
 	}
 	return shards, t.codec.MetElsewhere(&t.token, -1)
+}
+
+// Demand has the same with positions, for a lookup in an asynchronous index (rule 21a).
+func (t *Session) Demand() *wire.Demand {
+	demand := &wire.Demand{Everything: t.token.doubt.lasts() || t.sightsDoubt.lasts()}
+	add := func(to *[]wire.ShardPosition, shard int, position wal.LSN) {
+		*to = append(*to, wire.ShardPosition{Shard: shard, Vouch: t.LatestVouch(shard), Position: position})
+	}
+	for _, e := range t.token.entries {
+		if !t.codec.isSettled(&t.token, e) {
+			if add(&demand.Positions, e.shard, e.position); e.met {
+				add(&demand.Met, e.shard, e.position)
+			}
+		}
+	}
+	for _, s := range t.sights {
+		if !t.isSettled(s) {
+			add(&demand.Positions, s.shard, s.position)
+		}
+	}
+	return demand
 }
 
 // Sight notes the position of a shard's answer. Replica names the one that gave it, or is nil.

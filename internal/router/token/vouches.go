@@ -43,9 +43,6 @@ func (d *doubt) or(other *doubt) *doubt {
 // LatestVouch goes with a sight to another router.
 func (t *Session) LatestVouch(shard int) uint64 { return t.codec.latestVouch(shard) }
 
-// InDoubt reports whether some of the session's positions may follow a later vouch than that.
-func (t *Session) InDoubt() bool { return t.token.doubt.lasts() || t.sightsDoubt.lasts() }
-
 func (c *Codec) latestVouch(shard int) uint64 {
 	if c.Vouches == nil {
 		return 0

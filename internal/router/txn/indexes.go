@@ -30,16 +30,7 @@ func (r indexReader) Search(search wire.FindEntries) (wire.Found, error) {
 
 func (r indexReader) Unsettled() (shards []int, others bool) { return r.co.token.Unsettled() }
 
-func (r indexReader) Demand() *wire.Demand {
-	token := &r.co.token
-	shards, others := token.Unsettled()
-	demand := &wire.Demand{Everything: others || token.InDoubt()}
-	for _, shard := range shards {
-		position := max(token.After(shard), token.AfterSights(shard, r)) // which is no replica
-		demand.Positions = append(demand.Positions, wire.ShardPosition{Shard: shard, Vouch: token.LatestVouch(shard), Position: position})
-	}
-	return demand
-}
+func (r indexReader) Demand() *wire.Demand { return r.co.token.Demand() }
 
 func (r indexReader) Written() (shards []int) {
 	for _, p := range r.co.Tx.parts {

@@ -3,18 +3,22 @@ package asyncindex
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
 const (
 	// stalest is rule 3's limit, on the same two clocks.
 	stalest = 4 * time.Second
+	// LongCalm is 5 s, on a clock that may run a fifth too fast.
+	LongCalm = 6 * time.Second
 	// A lookup would rather ask fewShards that are behind than wait. For more it waits for deliveries, up to its patience.
 	fewShards = 4
 	patience  = time.Second
@@ -37,6 +41,8 @@ func (i instant) since(earlier instant) time.Duration {
 // watermark says that a primary has the entries of a shard's commits up to a position, and of all that were shown before an instant.
 type watermark struct {
 	through wire.ShardPosition
+	// calm is such a position, up to which each commit across shards is older than any watermark that counts.
+	calm wire.ShardPosition
 	// at is zero for none.
 	at instant
 }
@@ -82,8 +88,8 @@ func (w *Watermarks) raise(told wire.Watermark) {
 		w.shards = append(w.shards, make([]watermark, missing)...)
 	}
 	own := &w.shards[told.Through.Shard]
-	if to := told.Through; to.Vouch > own.through.Vouch || to.Vouch == own.through.Vouch && to.Position > own.through.Position {
-		own.through = to
+	if own.through = later(own.through, told.Through); told.Calm {
+		own.calm = later(own.calm, told.Through)
 	}
 	if told.After < w.first || told.After >= w.next || w.next-told.After > keptReceipts || told.Unsettled >= stalest {
 		return
@@ -93,6 +99,12 @@ func (w *Watermarks) raise(told wire.Watermark) {
 		own.at = at
 	}
 }
+
+func later(p, q wire.ShardPosition) wire.ShardPosition {
+	return terse.Choose(p.Vouch > q.Vouch || p.Vouch == q.Vouch && p.Position > q.Position, p, q)
+}
+
+func covers(p, q wire.ShardPosition) bool { return p.Vouch == q.Vouch && p.Position >= q.Position }
 
 // Lookup is one for some hashes.
 type Lookup struct {
@@ -123,13 +135,15 @@ func (w *Watermarks) behind(l *Lookup, arrived instant) (behind []int, lag time.
 	short := make([]bool, len(marks))
 	for _, seen := range l.Positions {
 		if seen.Shard < len(marks) {
-			through := marks[seen.Shard].through
-			short[seen.Shard] = through.Vouch != seen.Vouch || through.Position < seen.Position
+			short[seen.Shard] = short[seen.Shard] || !covers(marks[seen.Shard].through, seen)
 		}
 	}
+	everything := l.Everything || slices.ContainsFunc(l.Met, func(met wire.ShardPosition) bool {
+		return met.Shard >= len(marks) || !covers(marks[met.Shard].calm, met)
+	})
 	present := now()
 	for shard := range l.Shards {
-		if shard >= len(marks) || short[shard] || present.since(marks[shard].at) >= stalest || l.Everything && marks[shard].at.boot <= arrived.boot {
+		if shard >= len(marks) || short[shard] || present.since(marks[shard].at) >= stalest || everything && marks[shard].at.boot <= arrived.boot {
 			behind = append(behind, shard)
 		} else {
 			lag = max(lag, present.since(marks[shard].at))

@@ -91,7 +91,8 @@ func (c *cargo) deal(m *owners.Map, free func(shard int) bool) []*delivery {
 		}
 		for keeper, d := range deliveries {
 			if d != nil && !d.full() && l.covers(m.Ranges(keeper)) {
-				d.Watermarks = append(d.Watermarks, wire.Watermark{Through: l.Through, Unsettled: l.Unsettled, After: c.shards[keeper].receiptBefore(l.asked)})
+				after := c.shards[keeper].receiptBefore(l.asked)
+				d.Watermarks = append(d.Watermarks, wire.Watermark{Through: l.Through, Unsettled: l.Unsettled, Calm: l.Calm, After: after})
 			}
 		}
 	}

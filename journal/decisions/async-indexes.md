@@ -1,0 +1,63 @@
+# Asynchronous global indexes (rule 21a)
+
+## The problem
+
+With [entries first](global-indexes.md), a checkout waits for the shard that keeps its buyer's entry. That cost 11% of the rate. Worse, it spread one slow or failed shard's stall
+to the checkouts of all: 1 to 2.5 s on an uneven fleet, against 0.1 s with no index. The aim was a checkout that waits for no other shard, with lookups that keep every promise.
+
+## Options
+
+| Where late entries come from | Verdict |
+|---|---|
+| The change log | [Tried before](global-indexes-change-log.patch). Lines name tables and columns, which DDL changes, and a value must be hashed from its JSON. Decoding yields to a failover's backlog, and may halt or expire. Each of those would need a rebuild |
+| Messages in the WAL | Cheaper than a row. But the feed's position must outlive failovers, restores and a rollback, and its WAL may be gone by then |
+| The router's memory | Lost with the router |
+| **A table on the row's shard** | Chosen. It commits, replicates, rewinds and is restored with the row, so no fault needs code of its own |
+
+| Who carries them, at 256 shards and ten rounds a second | Calls a second |
+|---|---|
+| Each primary to each other | 655,000, over links that don't exist |
+| Each of 120 routers, for its own writes | 307,000 |
+| **One router for all** | 5,120 |
+
+| How a lookup learns who is late | Verdict |
+|---|---|
+| Each router polls each shard | 31,000 calls a second for one poll a second. One stuck shard would make every outbox look late, and so every lookup ask all shards |
+| A time in the entries' table, which replicas could read | It would compare two machines' clocks |
+| **Watermarks in the memory of the entry's primary** | Chosen. A stuck shard concerns only its own values. The price is that a lookup waits out that shard's failover |
+
+## The proof
+
+Call the row's shard the *source*, and the shard that owns the value's hash the *keeper*.
+
+**1. Every row has its entry, or has it in the outbox.** The trigger inserts it in the row's transaction, with the floor that it read after the transaction had its id. A feeder names a row for removal
+only after the keeper's answer has passed the gate. The source removes only rows of that value and no later date. So rule 21's argument for sweeps stands, with the outbox's removal in the place of the
+row's commit. So do those for chunk moves, which write their rows' entries first, and for restores and vouches, which rest only on an entry being durable before some later record of the source.
+
+**2. A listing has all the rest.** It is one snapshot of the outbox, which then passes the gate, so no later epoch had acknowledged anything when it was asked for. It starts at the oldest writer that was
+running or had a row in an earlier listing of the same primary. It says if it was cut short, and the feeder remembers which hashes it left out. As a replica's heartbeat does, it gives the age of the
+oldest prepared part, so it has every commit that any shard had shown that long before. Its position was durable before the snapshot, and the commits that were under way at that time have been outlasted,
+since PostgreSQL logs a commit a moment before any snapshot has it.
+
+**3. A watermark is true.** A delivery has a listing's watermark only if it has each of that listing's entries for the keeper that is not durable already. The keeper raises its watermark after it has stored them.
+With 1 and 2, it then has the entries of all the source's commits up to that position and that time.
+
+- The time is the keeper's own. Each of its answers has a *receipt*, for which it remembers the instant. The feeder returns the last that it had taken before it asked for the listing. So a slow
+  or frozen feeder can only make a watermark older. A receipt of another primary counts for nothing, and a new primary starts with no watermarks.
+- The position counts only under the source's vouch, since positions may be given again after one.
+- The feeder dealt the entries by some map version of the keeper's. The watermarks hold for a hash only if the keeper has reached that version, and no chunk move has concerned the hash since.
+
+Each watermark is a fact about the past, so several feeders at once, or a repeated call, do no harm. Leases only save their work.
+
+**4. A lookup leaves out a shard only as a fresh replica might.** It reads the watermarks, and then the entries. If a shard is not asked, it had no matching row at its watermark. That is under 4 s old, by
+rule 3's two clocks, and covers the session's token and all that it has seen of that shard (rule 4). If the token may follow a vouch that the router has missed, every watermark
+must be later than the lookup's arrival. So it must if the token has met a commit whose shards it doesn't know, unless a listing has shown that any such commit is 5 s old.
+A sweep waits 5 s after its scan, so the shard had no such row from the scan to the watermark either, and a row that has changed its
+value is found under one of the two.
+
+**5. It sees all of a commit or none.** The age of the oldest watermark that it relied on is its search's lag, in [rule 20's test](replica-order.md). So every commit across shards that it sees was shown before
+those watermarks. That covers the commit's own rows, and also older rows that it changed. To write entries first for such commits would not have done: they can change a row whose entry is still late.
+
+**6. Nobody else uses it.** The index is never `ready`, in the catalog or in the search that release 0.3.1 calls. A unique constraint makes it an ordinary one, in the transaction that reports all its rows' entries.
+
+A lookup on primaries must hear from wherever each acknowledged write has been, so it asks every shard. It could instead wait two rounds after its snapshots, but it would hold backends and locks meanwhile.
