@@ -18,7 +18,7 @@ func TestAShardJoinsAfterARollback(t *testing.T) {
 	u.connect(0)
 	u.makeIndexAndCopies()
 	u.query("ALTER TABLE claims ADD code text UNIQUE")
-	u.query("INSERT INTO claims SELECT k, k, k FROM generate_series(1, 10) k")
+	u.query("INSERT INTO claims SELECT k, k, k, k FROM generate_series(1, 10) k")
 	for _, zone := range []string{"a", "b", "c"} {
 		u.restart(zone, previous)
 	}
@@ -30,4 +30,6 @@ func TestAShardJoinsAfterARollback(t *testing.T) {
 	u.query("INSERT INTO halls VALUES (1)")
 	require.Len(t, u.query("SELECT id FROM halls, zoneproof.shards()"), shards+1)
 	require.Len(t, u.query("SELECT k FROM claims WHERE code = '7'"), 1)
+	u.query("SET zoneproof.read_from = 'replica'")
+	require.Len(t, u.query("SELECT k FROM claims WHERE payer = 7"), 1)
 }
