@@ -136,10 +136,9 @@ func (c *checker) progress(s *stage) {
 func (c *checker) finish(s *stage) {
 	c.stop()
 	time.Sleep(staleness)
+	reader := s.connect(0, fromReplica)
 	for _, sold := range c.sales {
-		reader := s.connect(0, fromReplica)
 		assert.Equal(c.t, fmt.Sprint(sold.key), reader.must("SELECT k FROM sold WHERE buyer = %d", sold.buyer), "%+v", sold)
-		assert.NoError(c.t, reader.conn.Close(c.t.Context()))
 	}
 	for trade := range trades {
 		c.t.Logf("%d lookups of %s", c.judged[trade].Load(), trades[trade].name)
