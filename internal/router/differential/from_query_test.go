@@ -14,7 +14,7 @@ func TestTablesFromQueries(t *testing.T) {
 			t.Parallel()
 			startServers(t, shards).runEach(t, map[string]func(*testing.T, servers){
 				"rows": testRowsFromQueries, "names": testNamesInQueriesOfNewTables, "unlogged": testUnloggedIsLogged,
-				"views": testMaterializedViews,
+				"views": testMaterializedViews, "DDL in code": testDDLInCode, "programs": testStatementsOfPrograms,
 			})
 		})
 	}
@@ -170,4 +170,32 @@ func testMaterializedViews(t *testing.T, s servers) {
 	w.cluster.must("SELECT pg_advisory_lock(7)")
 	w.cluster.refused("DO $$BEGIN EXECUTE 'SELECT ' || 'pg_try_advisory_xact_lock(7)'; END$$", "DO $$BEGIN EXECUTE 'SELECT ' || 'pg_advisory_xact_lock(8)'; END$$")
 	w.cluster.must("SELECT pg_advisory_unlock(7)")
+}
+
+// Prisma, TypeORM and Miniflux write these.
+func testStatementsOfPrograms(t *testing.T, s servers) {
+	w := s.twins(t, "reader")
+	w.create(`CREATE SCHEMA reader; CREATE TABLE feeds (k int PRIMARY KEY); CREATE TABLE removed (k int, hash text, PRIMARY KEY (k, hash));
+		CREATE TABLE entries (k int REFERENCES feeds, id int, hash text, PRIMARY KEY (k, id), CHECK (id > 0));
+		CREATE TABLE parts (k int, id int, FOREIGN KEY (k, id) REFERENCES entries ON DELETE CASCADE)`, "feeds", "entries", "parts")
+	w.must(`INSERT INTO feeds SELECT generate_series(0, 9); INSERT INTO entries SELECT g / 4, g % 4 + 1, nullif(g % 3, 0) FROM generate_series(0, 39) g;
+		INSERT INTO parts SELECT k, id FROM entries`)
+	w.same(lines(`
+		SELECT conname FROM pg_catalog.pg_constraint WHERE conrelid = 'entries'::regclass AND contype = 'c'
+		SELECT c.conname FROM pg_catalog.pg_constraint AS c JOIN pg_catalog.pg_class r ON r.oid = conrelid WHERE r.oid = 'removed'::regclass AND contype <> 'n'
+		SELECT count(DISTINCT (id, k)) FROM entries
+		SELECT count(DISTINCT (id, hash)), count(DISTINCT ROW(hash)), count(DISTINCT hash), count(DISTINCT (hash, 1)) FROM entries
+		SELECT count(DISTINCT (hash, hash)) FROM entries
+		SELECT id, count(DISTINCT (hash, k % 2)) FILTER (WHERE k > 2) FROM entries GROUP BY 1 ORDER BY 1
+		SELECT count(DISTINCT (e.k, e.id)) FROM entries e LEFT JOIN parts p ON (p.k, p.id) = (e.k, e.id) WHERE e.k < 0`)...)
+	const move = "WITH gone AS (DELETE FROM entries WHERE k = %s AND id > 1 RETURNING k, hash) INSERT INTO removed SELECT k, hash FROM gone %s ON CONFLICT DO NOTHING"
+	for k := range 9 {
+		r := request{sql: fmt.Sprintf(move, "$1", ""), params: []string{fmt.Sprint(k)}, extended: true}
+		assert.Equal(t, "23502", w.cluster.do(r).Code, "which takes the DELETE back too")
+		if r.sql = fmt.Sprintf(move, "$1", "WHERE hash <> ''"); k%2 == 0 {
+			r = request{sql: fmt.Sprintf(move, fmt.Sprint(k), "WHERE hash <> '' LIMIT 0")}
+		}
+		assert.Equal(t, "same", w.compare(r, "entries", "parts", "removed"))
+	}
+	w.same("TABLE entries ORDER BY 1, 2", "TABLE removed ORDER BY 1, 2", "SELECT count(*) FROM parts")
 }

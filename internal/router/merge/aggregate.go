@@ -8,6 +8,8 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan"
+
+	"zoneproof/internal/sql/ast"
 )
 
 const firstUserOID = 16384
@@ -103,7 +105,7 @@ func (s *splitter) liftInputs(call *pg.FuncCall) {
 		if call.GetAggWithinGroup() { // it is evaluated once for the group
 			walk(arg, s.rewriteNode)
 		} else {
-			inputs = append(inputs, arg)
+			inputs = append(inputs, countedIn(call, arg)...)
 		}
 	}
 	for _, by := range call.GetAggOrder() {
@@ -122,6 +124,15 @@ func (s *splitter) liftInputs(call *pg.FuncCall) {
 	if filter != nil && !isConstant(filter) {
 		s.liftInput(call.GetAggFilter())
 	}
+}
+
+// countedIn returns the fields of a row that count(DISTINCT ...) takes, since no record can travel. Any other argument stays whole.
+func countedIn(call *pg.FuncCall, arg *pg.Node) []*pg.Node {
+	fields := arg.GetRowExpr().GetArgs()
+	if _, name := lastTwo(call.GetFuncname()); name != "count" || len(call.GetAggOrder()) > 0 || len(fields) == 0 || slices.ContainsFunc(fields, ast.IsStar) {
+		return []*pg.Node{arg}
+	}
+	return fields
 }
 
 func (s *splitter) liftInput(input *pg.Node) {

@@ -119,6 +119,7 @@ func (a *analysis) query(node *pg.Node, outer *confine.Namespace) confine.RowSou
 
 // place has each feature conclude, and then gives the plan its placement.
 func (a *analysis) place(drivers []confine.Slot) {
+	watchDDL(a.Findings)
 	a.CheckShadows()
 	a.locks.checkSessionLock(a.plan.Kind)
 	a.copies.placeCopies()

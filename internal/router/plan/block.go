@@ -70,7 +70,10 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	case *pg.VariableShowStmt:
 		a.AddIf(showsWatch(stmt.GetName()), effect.SeesWatch)
 	}
-	a.AddIf(definitions[ast.TypeName(stmt)], effect.Defines)
+	if name := ast.TypeName(stmt); definitions[name] || name == "CreateTableAsStmt" {
+		a.Add(effect.Defines)
+		a.AddIf(name != "TruncateStmt", effect.ChangesSchema)
+	}
 	if notInBlocks[ast.TypeName(stmt)] || f.what != theBlock {
 		a.Add(effect.Irregular)
 		return

@@ -294,7 +294,7 @@ func (f *frame) codeStatement(a *analysis, node *pg.Node, n *confine.Namespace) 
 		}
 		a.query(stmt.GetQuery(), n)
 	case *pg.VariableSetStmt:
-		changeSetting(a.Findings, SettingChange{Name: terse.Choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), Local: stmt.GetIsLocal()})
+		a.changeSetting(SettingChange{Name: terse.Choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), Local: stmt.GetIsLocal()})
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:
 		a.Refuse(errPrepare)
 	default:

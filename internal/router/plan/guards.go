@@ -13,8 +13,8 @@ import (
 )
 
 // Tools that dump or compare schemas would take a shard's guards, and its own schema, for the
-// user's, and try to create or drop them. They name the catalogs with no schema, so such a
-// name leaves those out. psql and pg_dump write pg_catalog, or use system columns, and see all.
+// user's, and try to create or drop them. So these catalogs leave those out. A query sees all if it uses system
+// columns, as pg_dump's do, or writes pg_catalog.pg_namespace. So does the one by which psql's \d shows a table's key.
 // The shard's views leave them out by themselves, but for pg_views.
 var withoutOwn = map[string]string{
 	"pg_constraint": "SELECT * FROM pg_catalog.pg_constraint WHERE conname OPERATOR(pg_catalog.<>) ALL ('{zoneproof_guard,zoneproof_awaits_key,zoneproof_next_round}')",
@@ -22,10 +22,13 @@ var withoutOwn = map[string]string{
 	"pg_views":      "SELECT * FROM pg_catalog.pg_views WHERE schemaname OPERATOR(pg_catalog.<>) 'zoneproof'",
 }
 
+const psqlsChecks = "SELECT r.conname, pg_catalog.pg_get_constraintdef(r.oid, true)"
+
 // hideOwn takes a system relation. A statement that asks for something of zoneproof's by name gets it.
 func (u *statisticsUses) hideOwn(v *pg.RangeVar) {
 	name, sql := v.GetRelname(), u.Text.SQL
-	if withoutOwn[name] == "" || v.GetSchemaname() == ast.SystemSchema && name != "pg_views" || !u.InStatement() || u.needsRealTable(v) {
+	seesAll := name == "pg_namespace" || name == "pg_constraint" && (strings.HasPrefix(sql, psqlsChecks) || strings.Contains(sql, "pg_catalog.pg_constraint."))
+	if withoutOwn[name] == "" || v.GetSchemaname() == ast.SystemSchema && seesAll || !u.InStatement() || u.needsRealTable(v) {
 		return
 	}
 	u.Exact = true // the literals decide

@@ -209,7 +209,18 @@ func (a *analysis) setConfig(args []*pg.Node) {
 		name = a.onlySetting
 	}
 	a.Exact = true
-	changeSetting(a.Findings, SettingChange{Name: terse.Choose(local == nil, "", name), Local: local.GetBoolval(), MayReset: args[1].GetAConst().GetSval() == nil})
+	a.changeSetting(SettingChange{Name: terse.Choose(local == nil, "", name), Local: local.GetBoolval(), MayReset: args[1].GetAConst().GetSval() == nil})
+}
+
+// changeSetting lets a DO block change its search path. What its names then mean is unknown, as in dynamic SQL.
+func (a *analysis) changeSetting(change SettingChange) {
+	if a.frame == nil || a.frame.what != theBlock || lexer.LowerASCII(change.Name) != setting.SearchPath {
+		changeSetting(a.Findings, change)
+		return
+	}
+	change.Name = setting.SearchPath
+	a.Add(effect.Dynamic, effect.Undeclarable)
+	a.AddSetting(change)
 }
 
 // changeSetting notes a change that the router must read back. The name is empty if unknown.

@@ -114,7 +114,7 @@ func (s *session) run() {
 		s.noteStatement(c)
 		err := s.dispatch(c)
 		if err == nil && s.Tx.Dynamic.Ran() && (kind == pgmsg.Execute || kind == simpleStatement) {
-			err = s.co.CheckDynamic()
+			err = s.followDynamic()
 		}
 		startEnds := s.Tx.Clock.SharesStart() && s.co.StartEnds()
 		if err == nil && (s.Command() == len(s.commands)-1 || s.PipelineFull() || startEnds) {
@@ -133,6 +133,13 @@ func (s *session) run() {
 	s.scratch.Clear()
 	s.Progressed()
 	s.commands, s.bodies, s.text = s.commands[:0], s.bodies[:0], ""
+}
+
+func (s *session) followDynamic() error {
+	if ranDDL, err := s.co.CheckDynamic(); err != nil || !ranDDL {
+		return err
+	}
+	return s.exec.RepeatDDL()
 }
 
 func (s *session) dispatch(c *command) error {

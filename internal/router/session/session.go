@@ -77,6 +77,7 @@ type execution interface {
 	Describe(isPortal bool, name []byte) error
 	Execute(name []byte, maxRows uint32) error
 	Close(isPortal bool, name string) error
+	RepeatDDL() error
 }
 
 // transactions is a [txn.Coordinator].
@@ -87,7 +88,7 @@ type transactions interface {
 	Ending() bool
 	Fail(e *pgconn.PgError) *pgconn.PgError
 	AwaitCatalog(stale *txn.StaleCatalog) error
-	CheckDynamic() error
+	CheckDynamic() (ranDDL bool, _ error)
 	NextInQuery(several bool) error
 	HoldsStart() bool
 	NextBind() error

@@ -36,8 +36,10 @@ const (
 	OneShard
 	// NamesLock joins [TransactionLock] where a router has seen the call.
 	NamesLock
-	// Defines is DDL in code, which the shard refuses unless the whole statement runs as DDL.
+	// Defines is DDL in code, which the shard refuses unless the whole statement runs as DDL, or as [Dynamic] SQL.
 	Defines
+	// ChangesSchema joins it for all but TRUNCATE, which needs neither on an unsharded table.
+	ChangesSchema
 	// CodeWrites is for code that writes or locks rows.
 	CodeWrites
 	// ReachesVolatile calls a user's function that is declared so, at any depth.

@@ -138,6 +138,14 @@ BEGIN ATOMIC
     SELECT NULL::void;
 END;
 
+-- DDL locks and scans sharded tables on every shard. What dynamic SQL does with them later still shows.
+CREATE OR REPLACE FUNCTION zoneproof.excuse_ddl() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true),
+        set_config('zoneproof.excused_locks', ARRAY(SELECT relid || mode FROM zoneproof.locked WHERE sharded)::text, true);
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.prepare_for_unkeyed() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -146,12 +154,14 @@ BEGIN
     IF coalesce(current_setting('zoneproof.sharded_reads', true), '') = '' THEN
         PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true);
         -- Whatever else would bring a setting does so before they are weighed.
-        PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes,zoneproof.set_constraints,zoneproof.asked_for_lock}'::text[]) AS name;
-        PERFORM set_config('zoneproof.unwatched', current_setting('zoneproof.unwatched', true), true);
+        PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes,zoneproof.set_constraints,zoneproof.asked_for_lock,zoneproof.ran_ddl}'::text[]) AS name;
+        PERFORM set_config(name, current_setting(name, true), true)
+        FROM unnest('{zoneproof.unwatched,zoneproof.excused_locks,zoneproof.new_uniques,zoneproof.added_columns}'::text[]) AS name;
         FOR library IN SELECT DISTINCT probin FROM zoneproof.functions JOIN pg_proc USING (oid) WHERE probin IS NOT NULL LOOP
             EXECUTE format('LOAD %L', library);
         END LOOP;
     END IF;
+    PERFORM zoneproof.excuse_ddl() WHERE zoneproof.is_author();
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.refuse_sharded_use() RETURNS void
@@ -166,7 +176,7 @@ BEGIN
         PERFORM zoneproof.refuse(
             format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),
             'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
-        FROM zoneproof.locked WHERE sharded;
+        FROM zoneproof.locked WHERE sharded AND (relid || mode = ANY (nullif(current_setting('zoneproof.excused_locks', true), '')::text[])) IS NOT true;
         PERFORM zoneproof.refuse('a statement that names no key ran dynamic SQL that used a sharded table',
             'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
         WHERE nullif(current_setting('zoneproof.sharded_reads', true), '') <> zoneproof.sharded_reads();
@@ -185,7 +195,7 @@ BEGIN ATOMIC
     SELECT zoneproof.refuse_sharded_use();
 END;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.weigh_settings, zoneproof.prepare_for_unkeyed, zoneproof.refuse_sharded_use FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.weigh_settings, zoneproof.excuse_ddl, zoneproof.prepare_for_unkeyed, zoneproof.refuse_sharded_use FROM PUBLIC;
 
 -- What is too slow for every reset.
 CREATE OR REPLACE FUNCTION zoneproof.scrub() RETURNS void

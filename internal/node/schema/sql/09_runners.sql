@@ -9,6 +9,9 @@ DECLARE
     stack text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
+    IF but_blocks AND right(stack, length(zoneproof.code_callers())) = zoneproof.code_callers() THEN -- which has the session's role
+        stack := left(stack, -length(zoneproof.code_callers()));
+    END IF;
     -- These keep the client's search_path, and lack their schema here if that has it.
     IF stack ~ 'function (repeat_edits|repeat_locks|list_locks|held_rows)[(]' THEN
         PERFORM FROM pg_proc WHERE proname IN ('repeat_edits', 'repeat_locks', 'list_locks', 'held_rows') AND pronamespace <> 'zoneproof'::regnamespace;

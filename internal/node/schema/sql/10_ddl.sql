@@ -1,4 +1,4 @@
--- DDL runs only between the node's begin_ddl and end_ddl.
+-- DDL runs only between begin_ddl and end_ddl. The node calls them for a statement, and 10_code_ddl.sql for code.
 --
 -- Their queries look objects up one by one. Each is planned once, and with an index, since the catalogs may grow meanwhile.
 -- Event triggers may fire under the watch of dynamic SQL, and keep their own queries from it.
@@ -83,10 +83,10 @@ BEGIN
     PERFORM FROM zoneproof.ddl
     WHERE permitted AND zoneproof.is_author()
         AND (callers = '' OR starts_with(callers, 'SQL statement "' || repair || E'"\n')
-            OR repair IS NULL AND zoneproof.is_in_block(callers));
+            OR repair IS NULL AND coalesce(callers = zoneproof.code_callers(), zoneproof.is_in_block(callers)));
     IF NOT FOUND THEN
         PERFORM zoneproof.refuse('DDL must reach every shard',
-            'Send it as a statement of its own, or in a DO block that uses no table, makes no function and has no dynamic SQL.');
+            'Send it as a statement of its own, or in PL/pgSQL whose statement uses no sharded table.');
     END IF;
 END $$;
 
@@ -122,6 +122,9 @@ BEGIN
         PERFORM zoneproof.refuse('this REFRESH MATERIALIZED VIEW is not supported', 'Send it as a statement of its own.');
     END IF;
     PERFORM zoneproof.require_permit(callers);
+    IF callers <> '' AND callers = zoneproof.code_callers() AND current_user <> coalesce(nullif(current_setting('role'), 'none'), session_user) THEN
+        PERFORM zoneproof.refuse('DDL in a function that takes another role than its caller''s is not supported', 'Call it as its owner.');
+    END IF;
     IF tg_tag IN ('ALTER TYPE', 'ALTER TABLE') AND zoneproof.own_current_query() ~* '\m(drop|rename)\M' THEN
         PERFORM zoneproof.lock_holders_first();
     END IF;
@@ -150,7 +153,7 @@ BEGIN
         PERFORM zoneproof.leave_unfinished(tg_tag);
     ELSIF zoneproof.refreshes_view(tg_tag, callers) THEN
         RETURN;
-    ELSIF callers = '' OR zoneproof.note_block_ddl(callers) THEN
+    ELSIF (CASE WHEN callers = '' OR callers = zoneproof.code_callers() THEN true ELSE zoneproof.note_block_ddl(callers) END) THEN
         PERFORM zoneproof.set_config('zoneproof.new_uniques', '', true) WHERE callers <> '';
         PERFORM zoneproof.touch_named(), zoneproof.repair_tables();
         PERFORM zoneproof.report_new_keys() WHERE callers <> '';

@@ -25,7 +25,7 @@ const givenSQL = `SELECT pg_catalog.lower(name), pg_catalog.current_setting(name
 
 // notesSQL reads what the shard has noted of the statement.
 const notesSQL = `SELECT pg_catalog.current_setting('zoneproof.settings_growth', true), pg_catalog.current_setting('zoneproof.set_constraints', true),
-	pg_catalog.current_setting('zoneproof.asked_for_lock', true)`
+	pg_catalog.current_setting('zoneproof.asked_for_lock', true), pg_catalog.current_setting('zoneproof.ran_ddl', true)`
 
 // heldCursorsSQL finds only those of code, since the router keeps the client's own.
 const heldCursorsSQL = "SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"
@@ -174,11 +174,11 @@ func customNamesIn(c *catalog.Catalog) []string {
 	return slices.Compact(names)
 }
 
-// CheckDynamic follows a statement that has run dynamic SQL, which only shard 0 does.
-func (g *Guard) CheckDynamic() error {
+// CheckDynamic follows a statement that has run dynamic SQL, which only shard 0 does. It reports whether that had DDL.
+func (g *Guard) CheckDynamic() (ranDDL bool, _ error) {
 	g.tx.Excuse()
 	if open, err := g.host.Reach(); err != nil || !open {
-		return err
+		return false, err
 	}
 	names := slices.Concat([]string{"role"}, g.config.Customs(), g.tx.declared, g.tx.names, g.inCode.of(g.host.Catalog()))
 	// Only a session's locks are freed here, so the counts differ if it took one.
@@ -195,8 +195,9 @@ func (g *Guard) CheckDynamic() error {
 	}
 	if err != nil {
 		g.host.Output().RetractTag()
+		return false, err
 	}
-	return err
+	return string(output.Rows()[3][3]) == "on", nil
 }
 
 // judge takes the rows of the steps of CheckDynamic.

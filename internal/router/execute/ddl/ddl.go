@@ -75,16 +75,20 @@ func (s Runner) spread(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 		return err
 	}
 	if p.Kind == plan.DDL {
-		s.Tx.Define(at.Catalog.Version)
-		s.Changed()
-		err := agreement{s.Env}.check(p, sql)
-		if err == nil && !s.LastStatement() {
-			err = s.Co.Defined()
-		}
-		if err != nil {
+		if err := s.conclude(p, at, sql, !s.LastStatement()); err != nil {
 			return err
 		}
 	}
 	sp.Complete()
 	return nil
+}
+
+// conclude follows DDL that every shard has run. It reads the new catalog if the transaction goes on.
+func (s Runner) conclude(p *plan.Plan, at *txn.Place, sql string, goesOn bool) error {
+	s.Tx.Define(at.Catalog.Version)
+	s.Changed()
+	if err := (agreement{s.Env}).check(p, sql); err != nil || !goesOn {
+		return err
+	}
+	return s.Co.Defined()
 }

@@ -248,11 +248,36 @@ func (w *write) reading(query *pg.SelectStmt) (sql string, casts []string, err e
 	if err := w.vetReading(sql); err != nil {
 		return "", nil, err
 	}
-	columns, err := limited.Carried(w.s, w.x, sql, w.refuse(valuesHint))
+	alike, err := textOf(withoutChanges(query))
 	if err != nil {
 		return "", nil, err
 	}
-	return merge.SpellExactly(sql, columns.Inexact), columns.Casts, w.vetCasts(columns.Casts)
+	columns, err := limited.Carried(w.s, w.x, alike, w.refuse(valuesHint))
+	if err != nil {
+		return "", nil, err
+	}
+	exact := merge.SpellExactly(sql, columns.Inexact)
+	if alike != sql && exact != sql { // a WITH that writes must stay at the top
+		return "", nil, w.refuse(valuesHint)
+	}
+	return exact, columns.Casts, w.vetCasts(columns.Casts)
+}
+
+// withoutChanges returns a query with the same columns, in whose WITH a SELECT stands for each UPDATE and DELETE. That can be a subquery.
+func withoutChanges(query *pg.SelectStmt) *pg.SelectStmt {
+	query = proto.CloneOf(query)
+	for _, cte := range query.GetWithClause().GetCtes() {
+		node := cte.GetCommonTableExpr().GetCtequery()
+		if change, ok := ast.Unwrap(node).(ast.ChangeStmt); ok {
+			update, deletion := node.GetUpdateStmt(), node.GetDeleteStmt()
+			table := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: change.GetRelation()}}}
+			node.Node = &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+				TargetList: change.GetReturningList(), WithClause: change.GetWithClause(),
+				FromClause: slices.Concat(table, update.GetFromClause(), deletion.GetUsingClause()),
+			}}
+		}
+	}
+	return query
 }
 
 // beginInsert returns the text of the INSERT, which must by now read nothing, and locks its table.

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/terse"
 )
@@ -50,7 +52,7 @@ func (w *write) vetReading(sql string) error {
 		return err
 	}
 	seesWrites := p.Has(effect.ReachesVolatile) && p.HasAny(effect.HookUsesTables, effect.ReadsTables)
-	if !p.Effects.Within(onlyReading) || p.Gathers() || seesWrites {
+	if !p.Effects.Within(onlyReading) && !w.movesRows(p) || p.Gathers() || seesWrites {
 		return w.refuse(terse.Choose(p.Has(effect.Draws), drawsHint, readingHint))
 	}
 	w.read = p.Effects
@@ -59,6 +61,20 @@ func (w *write) vetReading(sql string) error {
 	}
 	found, err := w.s.AskFact(w.x.Scope, uncheckedDomainsSQL)
 	return cmp.Or(err, terse.Choose(found != "", w.refuse(valuesHint), nil))
+}
+
+// onlyChanging has those of a query whose WITH changes sharded rows, and runs no code and no check across shards that could tell when.
+var onlyChanging = effect.Of(effect.Sharded, effect.Writes, effect.OneShard, effect.MayFill, effect.Clock, effect.CastsToTime,
+	effect.UserTypes, effect.GivesObjects, effect.TakesObjects, effect.KeyParams, effect.SortsLocks)
+
+// movesRows reports whether a query may change rows ahead of an INSERT of them. That table must be unsharded, so that the two share no row.
+func (w *write) movesRows(query *plan.Plan) bool {
+	target := w.Tree.GetInsertStmt().GetRelation()
+	if target == nil || w.x.Plan.Sourcing() != plan.ByQuery || !query.Effects.Within(onlyChanging) || w.x.Plan.HasAny(effect.CodeWrites, effect.HookUsesTables) {
+		return false
+	}
+	table, err := w.Names.Relation(target)
+	return err == nil && table != nil && table.Kind != catalog.View && table.Key == "" && !table.Reference
 }
 
 // vetWriting refuses a later step whose code may read a table under that step's snapshot, as a policy does.

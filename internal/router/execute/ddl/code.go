@@ -1,0 +1,82 @@
+package ddl
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// A shard knows this by its text.
+var takePieces = definingStep("SELECT zoneproof.take_code_ddl(), zoneproof.defining_settings()")
+
+var errOwnSettings = pgmsg.Unsupported("DDL in code that has its own role or standard_conforming_strings is not supported", "Send it as a statement of its own.")
+
+func definingStep(sql string) wire.Step {
+	return wire.Step{Op: wire.Query, SQL: sql, Flags: wire.DDL | wire.Writes}
+}
+
+// Repeat follows a statement whose code has run DDL on shard 0, and has the other shards do the same (rule 22).
+// It takes the plan and the place of [plan.NoDDL].
+func (s Runner) Repeat(p *plan.Plan, at *txn.Place) error {
+	err := s.repeat(p, at)
+	if txn.IsStale(err) { // the statement can't start over
+		return txn.ErrSchemaChanged
+	}
+	return merge.Unplaced(err)
+}
+
+func (s Runner) repeat(p *plan.Plan, at *txn.Place) error {
+	s.Tx.Use(at)
+	var taken pgmsg.Answers
+	if err := s.RunOn(0, txn.Request{Steps: []wire.Step{takePieces}, Sink: &taken, Catalog: at.Catalog, Scope: wire.ManyShards}); err != nil {
+		return err
+	}
+	var pieces []plan.Piece
+	var session map[string]string
+	if row := taken.Rows()[0]; cmp.Or(json.Unmarshal(row[0], &pieces), json.Unmarshal(row[1], &session)) != nil {
+		return fmt.Errorf("shard 0 has given no list of DDL: %.100q", row[0])
+	}
+	texts, err := s.Planner.Repeats(s.Scope(), pieces, len(at.Shards) == 1)
+	for i := 0; i < len(texts) && err == nil; i++ {
+		err = s.repeatPiece(at, texts[i], pieces[i].Settings, session)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.conclude(p, at, strings.Join(texts, ";\n"), true); err != nil {
+		return err
+	}
+	// No catalog shows what came between, but a table that was made meanwhile has rows on no other shard.
+	_, err = s.Planner.Repeats(s.Scope(), pieces, len(at.Shards) == 1)
+	return err
+}
+
+// repeatPiece runs one on every shard but 0, under the settings that it had there.
+func (s Runner) repeatPiece(at *txn.Place, sql string, had, session map[string]string) error {
+	steps := []wire.Step{definingStep(sql)}
+	for _, name := range slices.Sorted(maps.Keys(had)) {
+		if had[name] == session[name] {
+			continue
+		}
+		if name == "role" || name == "standard_conforming_strings" {
+			return errOwnSettings
+		}
+		set := func(value string) []wire.Step {
+			return []wire.Step{wire.QuietStep(fmt.Sprintf("SELECT pg_catalog.set_config(%s, %s, true)", pgsql.Literal(name), pgsql.Literal(value)))}
+		}
+		steps = slices.Concat(set(had[name]), steps, set(session[name]))
+	}
+	return s.Co.Run(txn.Fan{Shards: at.Shards[1:], Request: func(int) txn.Request {
+		return txn.Request{Steps: steps, Sink: new(pgmsg.Answers), Catalog: at.Catalog, Basis: &at.Basis, Scope: wire.ManyShards, NeverIdle: s.LastStatement()}
+	}})
+}
