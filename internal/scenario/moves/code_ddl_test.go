@@ -13,15 +13,15 @@ import (
 	"zoneproof/internal/move"
 )
 
-const dailyScans = `CREATE SCHEMA gate; CREATE TABLE gate.days (day int PRIMARY KEY);
+const dailyScans = `CREATE SCHEMA gate;
+	CREATE TABLE gate.days (day int PRIMARY KEY);
 	CREATE TABLE gate.scans (event int, day int, PRIMARY KEY (event, day)) PARTITION BY LIST (day);
 	SELECT zoneproof.shard_table('gate.scans', 'event');
-	CREATE MATERIALIZED VIEW gate.open AS TABLE gate.days; CREATE UNIQUE INDEX ON gate.open (day);
+	CREATE MATERIALIZED VIEW gate.open AS TABLE gate.days;
+	CREATE UNIQUE INDEX ON gate.open (day);
 	CREATE MATERIALIZED VIEW gate.unfilled AS TABLE gate.open WITH NO DATA;
 	CREATE FUNCTION gate.add_day(n int) RETURNS void LANGUAGE plpgsql SET search_path = gate AS $$ BEGIN
-		EXECUTE 'CREATE TABLE scans_' || n || ' PARTITION OF scans FOR VALUES IN (' || n || ')';
-		INSERT INTO days VALUES (n);
-	END $$`
+		EXECUTE 'CREATE TABLE scans_' || n || ' PARTITION OF scans FOR VALUES IN (' || n || ')'; INSERT INTO days VALUES (n); END $$`
 
 func TestViewsAndTheDDLOfCodeOutlastChanges(t *testing.T) {
 	t.Parallel()

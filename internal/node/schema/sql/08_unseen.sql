@@ -156,7 +156,8 @@ BEGIN
         -- Whatever else would bring a setting does so before they are weighed.
         PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes,zoneproof.set_constraints,zoneproof.asked_for_lock,zoneproof.ran_ddl}'::text[]) AS name;
         PERFORM set_config(name, current_setting(name, true), true)
-        FROM unnest('{zoneproof.unwatched,zoneproof.excused_locks,zoneproof.new_uniques,zoneproof.added_columns}'::text[]) AS name;
+        FROM unnest('{zoneproof.unwatched,zoneproof.excused_locks,zoneproof.new_uniques,zoneproof.added_columns,
+            zoneproof.leveled,zoneproof.outdated_draws}'::text[]) AS name;
         FOR library IN SELECT DISTINCT probin FROM zoneproof.functions JOIN pg_proc USING (oid) WHERE probin IS NOT NULL LOOP
             EXECUTE format('LOAD %L', library);
         END LOOP;
