@@ -123,7 +123,7 @@ const strays = `
 	DO $$ BEGIN PERFORM setseed(0.5); END $$
 	DO $$ BEGIN PREPARE mine AS SELECT 1; END $$
 	DO $$ BEGIN PERFORM pg_advisory_lock(1); END $$
-	DO $$ BEGIN SET search_path = shady; END $$`
+	DO $$ BEGIN SET search_path = shady; PERFORM FROM public.t WHERE k = KA; END $$`
 
 func TestUsersCode(t *testing.T) {
 	// An ANALYZE can use up OIDs, and so undo the gap between the shards' that some of these need.

@@ -51,7 +51,7 @@ const forbidden = `
 
 // onlyFromARouter works as a statement, but would reach one shard from a function.
 const onlyFromARouter = `
-	CREATE TABLE lone (a int); INSERT INTO lone VALUES (1)
+	CREATE TABLE lone AS SELECT 1
 	TRUNCATE late
 	ALTER TABLE t SET UNLOGGED
 	ALTER ROLE CURRENT_USER PASSWORD 'changed'
@@ -94,8 +94,9 @@ func testGuards(t *testing.T, owner, guest *client) {
 			refused(c, "SELECT as_owner($sql$"+sql+"$sql$) FROM t WHERE k = KB")
 		}
 	}
-	for _, c := range []*client{owner, guest} { // only a block that the router can read may define a table
-		refused(c, dynamically("CREATE TABLE lone ()"))
+	for _, c := range []*client{owner, guest} { // code may define a table only where its router then repeats that
+		refused(c, dynamically("CREATE TABLE lone (); SELECT zoneproof.take_code_ddl()"))
+		refused(c, dynamically("SELECT zoneproof.begin_code_ddl('CREATE TABLE', '', '{}')"))
 		refused(c, "SELECT as_owner('CREATE TABLE lone ()') FROM t WHERE k = KB")
 		refused(c, "DO $$ BEGIN CREATE TABLE first (); PERFORM as_owner('CREATE TABLE lone ()'); END $$")
 		refused(c, "DO $$ BEGIN CREATE TABLE first (); PERFORM as_owner('DO $x$ BEGIN CREATE TABLE lone (); END $x$'); END $$")

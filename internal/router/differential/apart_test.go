@@ -52,7 +52,7 @@ func testHandlers(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	keys := keysApart(w.cluster)
 	w.create(`CREATE TABLE caught (k int, n bigint); CREATE TABLE tickets (k int, id serial); CREATE SEQUENCE lone;
-		CREATE FUNCTION define() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE made (); EXCEPTION WHEN others THEN END'`, "caught", "tickets")
+		CREATE FUNCTION define() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE made AS SELECT 1; EXCEPTION WHEN others THEN END'`, "caught", "tickets")
 	w.must(keys.Replace("INSERT INTO caught VALUES (KA, 1), (KB, 2); CREATE UNIQUE INDEX ON tickets (k)"))
 	caught := func(sql string) string {
 		return keys.Replace("DO $$ BEGIN " + sql + "; EXCEPTION WHEN others THEN END $$")

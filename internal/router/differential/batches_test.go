@@ -100,7 +100,7 @@ func testIntrospection(t *testing.T, s servers) {
 		"SELECT constraint_name FROM information_schema.table_constraints JOIN pg_constraint ON conname = constraint_name AND contype = 'c' WHERE table_name = 'priced'",
 		"SELECT nspname FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname <> 'information_schema'")
 	for _, sql := range []string{
-		"SELECT FROM pg_catalog.pg_constraint WHERE conrelid = 'plain'::regclass",
+		"SELECT r.conname, pg_catalog.pg_get_constraintdef(r.oid, true) FROM pg_catalog.pg_constraint r WHERE conrelid = 'plain'::regclass", // psql's
 		"SELECT tableoid FROM pg_constraint WHERE conrelid = 'plain'::regclass",
 		"SELECT FROM pg_constraint WHERE conrelid = 'plain'::regclass AND conname = 'zoneproof_guard'",
 	} {
