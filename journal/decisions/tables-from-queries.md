@@ -46,7 +46,7 @@ statements that the concurrent form runs on its temporary tables. The read cache
 **Found on the way.**
 
 - Migration tools hold a session's advisory lock, beside which all dynamic SQL was refused, in case it took a transaction's. Now it is refused only once it has asked for one.
-  If it waits for its own session's key, the search for deadlocks ends that with 40P01.
+  If it waits for its own session's key, the search for deadlocks finds that after 5 s, and it is refused then.
 - A merged query's probe of its inputs' types opened the view on any shard. It now plans no scan.
 - `LOCK` can't name a materialized view, so a concurrent build of its index takes the lock by a `COMMENT` that changes nothing.
 

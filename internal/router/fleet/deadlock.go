@@ -37,9 +37,9 @@ type search struct {
 	seen  map[uint64]bool
 }
 
-// AwaitDeadlock returns true once a waiting transaction must give way, or false when ctx
+// AwaitDeadlock returns the length of the cycle once a waiting transaction must give way, or zero when ctx
 // ends. At each interval it also tells the parts' nodes that the transaction is not idle.
-func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval time.Duration) bool {
+func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval time.Duration) int {
 	name := rand.Uint64() | 1
 	ctx, end := context.WithCancel(ctx)
 	defer end()
@@ -55,10 +55,10 @@ func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval tim
 		}
 		// Shards answer at different times. Waits that are seen twice held together in between.
 		if (len(cycle) > 1 || time.Since(began) > selfPatience) && cycle != nil && slices.Equal(cycle, f.findCycle(ctx, parts, name, interval)) {
-			return true
+			return len(cycle)
 		}
 		if !chans.Sleep(ctx, interval) {
-			return false
+			return 0
 		}
 	}
 }

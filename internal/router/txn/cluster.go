@@ -32,7 +32,7 @@ type Cluster interface {
 	Shun(shard int)
 	Shunned(shard int) bool
 	Across(shards []int, changes *footprint.Footprint) (gid string, _ twophase.Decider)
-	AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) bool
+	AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) int
 	Suspend(ctx context.Context, parts []Stream) (bringBack func() (wire.Stamp, error))
 }
 
@@ -76,7 +76,7 @@ func (f onFleet) Replica(shard int, t *fleet.Ticket) Stream {
 	return nil
 }
 
-func (f onFleet) AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) bool {
+func (f onFleet) AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) int {
 	return f.Fleet.AwaitDeadlock(ctx, fleetStreams(parts), interval)
 }
 

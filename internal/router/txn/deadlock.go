@@ -7,7 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/router/emulate/advisory"
 	"zoneproof/internal/router/txn/presence"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -101,9 +103,11 @@ func (co *Coordinator) watchEvery(interval time.Duration, awaited Stream) (stop 
 	interval = intervalWithin(interval, co.Settings().IdleLockTimeout)
 	ctx, end := context.WithCancel(context.Background())
 	cancel := co.Interrupt.cancel
+	// Dynamic SQL can wait for its own session only by asking for a lock that this holds, and would again.
+	ifAlone := terse.Choose(co.Tx.Dynamic.Ran() && co.Locks.Held(), advisory.ErrBothKinds, errDeadlock)
 	timer := time.AfterFunc(interval, func() {
-		if co.fleet.AwaitDeadlock(ctx, parts, interval) && ctx.Err() == nil {
-			cancel(errDeadlock)
+		if members := co.fleet.AwaitDeadlock(ctx, parts, interval); members > 0 && ctx.Err() == nil {
+			cancel(terse.Choose(members == 1, ifAlone, errDeadlock))
 		}
 	})
 	return func() {
