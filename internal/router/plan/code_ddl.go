@@ -89,7 +89,7 @@ func (p *Planner) stringOf(callers string) (string, error) {
 	for count := 2; count < len(readings); count++ {
 		err := p.parser.WithTree(strings.Join(readings[:count], end), func([]*pg.RawStmt) error { return nil })
 		if count > deepest || pgsql.State(err) != "42601" {
-			return "", cmp.Or(err, error(errUnrepeatable))
+			return "", cmp.Or(err, errUnrepeatable)
 		}
 	}
 	return readings[0], nil
