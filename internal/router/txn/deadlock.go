@@ -104,7 +104,7 @@ func (co *Coordinator) watchEvery(interval time.Duration, awaited Stream) (stop 
 	ctx, end := context.WithCancel(context.Background())
 	cancel := co.Interrupt.cancel
 	// Dynamic SQL can wait for its own session only by asking for a lock that this holds, and would again.
-	ifAlone := terse.Choose(co.Tx.Dynamic.Ran() && co.Locks.Held(), advisory.ErrBothKinds, errDeadlock)
+	ifAlone := terse.Choose(co.Tx.Dynamic.Shown() && co.Locks.Held(), advisory.ErrBothKinds, errDeadlock)
 	timer := time.AfterFunc(interval, func() {
 		if members := co.fleet.AwaitDeadlock(ctx, parts, interval); members > 0 && ctx.Err() == nil {
 			cancel(terse.Choose(members == 1, ifAlone, errDeadlock))
