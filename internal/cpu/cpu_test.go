@@ -10,7 +10,7 @@ import (
 
 func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 	fit := threadFit{most: 4, threads: 1}
-	require.Equal(t, 1, fit.next(0.5))
+	require.Equal(t, 1, fit.next(0.8))
 	require.Equal(t, 2, fit.next(0.9))
 	require.Equal(t, 4, fit.next(3.9))
 	for range calmSamples - 1 {
@@ -23,6 +23,13 @@ func TestAThiefCountsAsAHypervisorWould(t *testing.T) {
 	half := Usage{Cores: 4, Busy: 3, Own: 0.5}.besideThief(0.5)
 	require.Equal(t, Usage{Cores: 4, Busy: 2, Own: 0.5, Stolen: 1}, half)
 	require.Equal(t, half, half.besideThief(0))
+}
+
+func TestAThreadIsFullWithWhatIsStolenFromIt(t *testing.T) {
+	fit := threadFit{most: 4, threads: 1}
+	require.Equal(t, 1, fit.next(Usage{Busy: 2}.withStolen(0.7)))
+	require.Equal(t, 2, fit.next(Usage{Busy: 2, Stolen: 0.6}.withStolen(0.7)))
+	require.InDelta(t, 0.7, Usage{}.withStolen(0.7), 0.01)
 }
 
 func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
