@@ -97,3 +97,13 @@ func TestOnlyTheNodeGivesAContext(t *testing.T) {
 	requireState(t, denied, b.try(`SELECT zoneproof.give_context('guess', '{"own":["rest"]}')`))
 	requireState(t, denied, b.try(`SET session_preload_libraries = '{"own":["rest"]}'`))
 }
+
+// This rests on PostgreSQL's planner, which inlines no call that has an argument too many.
+func TestTheCommonestOriginalsAreCalledDirectly(t *testing.T) {
+	t.Parallel()
+	b := withTables(t, 1)
+	const calls = `SELECT zoneproof.own_pg_current_xact_id_if_assigned() IS NULL AND zoneproof.own_pg_current_snapshot() IS NOT NULL
+		AND zoneproof.own_current_setting('no.such', true) IS NULL AND zoneproof.own_current_setting('client_encoding', false) = 'UTF8'`
+	assert.Equal(t, "t", b.value(calls))
+	assert.NotContains(t, b.value("EXPLAIN (VERBOSE, FORMAT JSON) "+calls), "zoneproof")
+}

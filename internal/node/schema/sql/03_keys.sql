@@ -37,6 +37,10 @@ IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.own_range()) = 1;
 CREATE OR REPLACE FUNCTION zoneproof.is_own_hash(hash bytea) RETURNS boolean
 STABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.own_bounds()) % 2 = 1;
 
+-- The planner works this out, so a lone shard's guard hashes nothing. Only the bound after the last hash has over 8 bytes.
+CREATE OR REPLACE FUNCTION zoneproof.owns_every_hash() RETURNS boolean
+STABLE PARALLEL SAFE RETURN (zoneproof.own_bounds())[1] = int8send(0) AND length((zoneproof.own_bounds())[2]) > 8;
+
 -- The guard of a sharded table. PostgreSQL parses and plans a constraint anew
 -- for each statement, but keeps the plans of a PL/pgSQL function. It raises its
 -- own error, which no handler of check_violation can swallow.
@@ -48,7 +52,7 @@ LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
     IF pg_catalog.pg_relation_is_updatable('zoneproof.steps'::pg_catalog.regclass, key IS NULL) IS NULL THEN
         NULL;
-    ELSIF zoneproof.is_own_hash(zoneproof.hash(key)) THEN
+    ELSIF (CASE WHEN zoneproof.owns_every_hash() THEN key IS NOT NULL ELSE zoneproof.is_own_hash(zoneproof.hash(key)) END) THEN
         RETURN true;
     END IF;
     RETURN zoneproof.refuse(

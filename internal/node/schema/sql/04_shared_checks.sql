@@ -45,9 +45,6 @@ RETURN CASE WHEN current_setting('zoneproof.statement_start', true) <> ''
         AND right(current_setting('backtrace_functions'), 32) IN ('', md5(current_setting('zoneproof.statement_start', true)))
     THEN current_setting('zoneproof.statement_start', true)::timestamptz ELSE $1 END;
 
--- The type has no input function, but is stored as text.
-CREATE OR REPLACE FUNCTION zoneproof.as_tree(tree text, rest text DEFAULT '') RETURNS pg_node_tree LANGUAGE internal STRICT AS 'textcat';
-
 -- For each stand-in, a pattern of the bare readings that it takes, and their replacement in the other forms.
 -- A tree without the clue has no such reading. The functions are statement_timestamp, now and transaction_timestamp.
 CREATE OR REPLACE VIEW zoneproof.stand_ins (function, clue, reading, marked, wrapped) AS

@@ -2,7 +2,7 @@
 -- a snapshot in which a table is not yet sharded or copied, its rows are on shard 0 alone.
 
 -- It compares with the snapshot's xmin, since a replica's snapshots list no open transactions.
--- Were it inlined, each check would search all of PostgreSQL's functions for own_pg_current_snapshot's.
+-- Were it inlined, each check would have to prepare all its calls.
 CREATE OR REPLACE FUNCTION zoneproof.ddl_may_be_unseen() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
