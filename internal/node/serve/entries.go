@@ -77,21 +77,21 @@ func (j *job) endWithEntries(end func()) {
 	switch {
 	case !j.ok() || !j.secureEntries():
 	case j.awaitsEntries:
-		j.behindPauseLock(schema.CommitPause(j.backend.PID()), end)
+		commitLock(j).shutFor(end)
 	default:
 		end()
 	}
 }
 
 // releaseCommit follows the notice by which a commit says that all its triggers have run.
-func (j *job) releaseCommit() {
-	j.openPauseLock(schema.CommitPause(j.backend.PID()), j.secureEntries())
-}
+func (j *job) releaseCommit() { commitLock(j).open(j.secureEntries()) }
+
+func commitLock(j *job) pauseLock { return pauseLock{j, schema.CommitPause(j.backend.PID())} }
 
 // secureEntries has the router write the entries that it has not listed as durable. It reports
 // whether the transaction may commit.
 func (j *job) secureEntries() bool {
-	j.requireObligationsMet()
+	j.untold.requireMet(j)
 	needed := j.needs.entries
 	for _, e := range j.Entries {
 		if e.Date >= needed[e.Value] {

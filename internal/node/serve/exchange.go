@@ -58,8 +58,8 @@ func (j *job) take(message backend.Message) {
 		j.backend.Terminate()
 		j.mayEnd = false
 		j.fail(copyError)
-	case kind == 'H' && j.Cut != nil && j.Cut.Pause: // a COPY says this once it has its snapshot
-		j.pause()
+	case kind == 'H' && pausesAtSnapshot(j.Request): // a COPY says this once it has its snapshot
+		j.pausing.atSnapshot()
 		j.show(message)
 	case kind == 'N':
 		j.takeNotice(message)
@@ -147,7 +147,7 @@ func (j *job) takeNotice(message backend.Message) {
 		}
 	}
 	if obligation, ok := schema.ParseObligation(notice); ok {
-		j.takeObligation(obligation)
+		j.untold = j.untold.with(obligation)
 		return
 	}
 	if j.awaitsEntries && message.Label == endPart && schema.AwaitsEntries(notice) {
@@ -164,11 +164,7 @@ func (j *job) takeNotice(message backend.Message) {
 		return
 	case isShutdown(notice.Code), j.backend.Mentions(notice.Message): // as LOG and DEBUG lines may
 		return
-	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause:
-		j.pause()
-		return
-	case notice.Code == schema.TriggersPaused && j.holdsTriggers:
-		j.pauseTriggers(notice.Message == schema.BetweenRounds)
+	case j.pausing.take(notice):
 		return
 	}
 	j.show(message)

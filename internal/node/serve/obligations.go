@@ -25,41 +25,50 @@ type obligations struct {
 	bytes int
 }
 
-// takeObligation counts even a key that there is no room for, so that the transaction can never commit.
-func (j *job) takeObligation(o wire.Obligation) {
-	j.untold.count++
-	if j.untold.bytes += o.Bytes(); j.untold.bytes <= wire.MaxObligationBytes {
-		j.untold.list = append(j.untold.list, o)
+// with counts even a key that there is no room for, so that the transaction can never commit.
+func (u *obligations) with(o wire.Obligation) *obligations {
+	if u == nil {
+		u = new(obligations)
 	}
+	u.count++
+	if u.bytes += o.Bytes(); u.bytes <= wire.MaxObligationBytes {
+		u.list = append(u.list, o)
+	}
+	return u
 }
 
-// tellObligations follows a request's steps. It sends ahead those that would make the last reply too large.
-func (j *job) tellObligations() {
-	if j.untold.count == 0 {
-		return
+// tell follows a request's steps. It returns those for the last reply, and sends ahead those that would make that too large.
+func (u *obligations) tell(j *job) (last []wire.Obligation) {
+	if u == nil {
+		return nil
 	}
-	if j.needs.obligations += j.untold.count; !j.TakesObligations {
-		j.untold.list = nil
+	switch j.needs.obligations += u.count; {
+	case !j.TakesObligations:
 		j.fail(unmetObligationsError)
-	} else if j.untold.bytes > wire.MaxObligationBytes {
-		j.untold.list = nil
+		return nil
+	case u.bytes > wire.MaxObligationBytes:
 		j.fail(tooManyObligationsError)
+		return nil
 	}
 	first, bytes := 0, 0
-	for i, o := range j.untold.list {
+	for i, o := range u.list {
 		if bytes += o.Bytes(); bytes > obligationPartBytes && j.End == wire.Stay {
 			p := j.parcel(nil, wire.More)
-			p.Obligations, p.provisional = j.untold.list[first:i+1], true // no client sees it
+			p.Obligations, p.provisional = u.list[first:i+1], true // no client sees it
 			j.release(p)
 			first, bytes = i+1, 0
 		}
 	}
-	j.untold.list = j.untold.list[first:]
+	return u.list[first:]
 }
 
-// requireObligationsMet comes before a commit or a prepare.
-func (j *job) requireObligationsMet() {
-	if j.needs.obligations+j.untold.count != j.ObligationsMet {
+// requireMet comes before a commit or a prepare.
+func (u *obligations) requireMet(j *job) {
+	reported := j.needs.obligations
+	if u != nil {
+		reported += u.count
+	}
+	if reported != j.ObligationsMet {
 		j.fail(unmetObligationsError)
 	}
 }

@@ -37,6 +37,7 @@ func (j *job) runOwed() {
 		return
 	}
 	j.Request, j.failure = &wire.Request{Catalog: whole.Catalog, Steps: whole.Steps[:owed]}, nil
+	j.equip()
 	j.execute()
 	j.Request = whole
 	j.fail(canceledError)

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -73,80 +75,127 @@ func (o *ownPool) borrow(ctx context.Context, d *duty.Duty) (ownConn, error) {
 	return ownConn{PgConn: conn, run: d.Postgres}, nil
 }
 
-// paused runs steps, which pause if the request says so.
-func (j *job) paused(steps func()) {
-	flags, atSnapshot := flagsOf(j.Steps), func() { j.pausedAtSnapshot(steps) }
-	switch j.holdsTriggers = j.commits.Joined() && flags&wire.PausesTriggers != 0; {
-	case !j.holdsTriggers:
-		atSnapshot()
-	case flags&pausesAgain == 0: // a statement that loses these pause locks fails by itself
-		j.behindPauseLock(j.triggerPause(0), atSnapshot)
-	default:
-		j.behindPauseLock(j.triggerPause(0), func() { j.behindPauseLock(j.triggerPause(1), atSnapshot) })
-	}
+// pauseLock is one for which a job's backend may wait.
+type pauseLock struct {
+	job *job
+	id  int
 }
 
-func (j *job) triggerPause(round int) int { return schema.TriggerPause(j.backend.PID(), round) }
-
-func (j *job) mayPause() bool { return j.commits.Joined() || j.takesReplicasCuts() }
-
-func (j *job) pausedAtSnapshot(steps func()) {
-	if j.Cut == nil || !j.Cut.Pause || !j.mayPause() {
-		steps()
-		return
-	}
-	// A statement whose locks were lost has skipped its rows.
-	if !j.behindPauseLock(j.backend.PID(), steps) && j.resumed {
-		j.refuse(wire.Aborted, reasonUnpaused)
-	}
-}
-
-// behindPauseLock shuts a pause lock for the time of some work. It reports whether it kept its locks.
-func (j *job) behindPauseLock(pauseLock int, work func()) (kept bool) {
-	s := j.server
-	defer func() { kept = s.pauseLocks.set(s.own, j.duty, schema.Clear, pauseLock, -1) == nil }()
-	if s.pauseLocks.set(s.own, j.duty, schema.Shut, pauseLock, 1) != nil {
-		j.refuse(wire.Aborted, reasonUnpaused)
-	} else {
+// shutFor shuts it for the time of some work. It reports whether it kept its locks.
+func (l pauseLock) shutFor(work func()) (kept bool) {
+	defer func() { kept = l.try(schema.Clear, -1) }()
+	if l.try(schema.Shut, 1) {
 		work()
+	} else {
+		l.job.refuse(wire.Aborted, reasonUnpaused)
 	}
 	return kept
 }
 
-// openPauseLock ends the backend's wait, and tells it whether to go on.
-func (j *job) openPauseLock(pauseLock int, goOn bool) {
-	step := schema.Skip
-	if goOn {
-		step = schema.Open
-	}
-	j.setPauseLock(pauseLock, step)
-}
+// open ends the backend's wait, and tells it whether to go on.
+func (l pauseLock) open(goOn bool) { l.set(terse.Choose(goOn, schema.Open, schema.Skip)) }
 
-func (j *job) setPauseLock(pauseLock int, step schema.PauseLock) {
-	if j.server.pauseLocks.set(j.server.own, j.duty, step, pauseLock, 0) != nil {
-		j.abort(reasonUnpaused)
+func (l pauseLock) set(step schema.PauseLock) {
+	if !l.try(step, 0) {
+		l.job.abort(reasonUnpaused)
 	}
 }
 
-// pause follows each message by which a statement says that it has its snapshot.
-func (j *job) pause() {
-	if j.standing != nil || !j.mayPause() {
+func (l pauseLock) try(step schema.PauseLock, users int) bool {
+	s := l.job.server
+	return s.pauseLocks.set(s.own, l.job.duty, step, l.id, users) == nil
+}
+
+// pausing follows the pauses of a job's statement. Most jobs have none.
+type pausing struct {
+	job *job
+	// resumed says that it was told to go on from its snapshot.
+	resumed bool
+	// holdsTriggers says that the pause lock before the next round of its AFTER triggers is shut, and rounds counts those before it.
+	holdsTriggers bool
+	rounds        int
+}
+
+// newPausing returns nil unless the request asks for a pause.
+func newPausing(j *job) *pausing {
+	if pausesAtSnapshot(j.Request) || flagsOf(j.Steps)&wire.PausesTriggers != 0 {
+		return &pausing{job: j}
+	}
+	return nil
+}
+
+func pausesAtSnapshot(r *wire.Request) bool { return r.Cut != nil && r.Cut.Pause }
+
+// around runs the job's steps behind their pause locks.
+func (p *pausing) around(steps func()) {
+	if p == nil {
+		steps()
 		return
 	}
-	j.noteSnapshot()
-	j.resumed = j.awaitTurn(j.backend.PID(), false, false)
+	flags, rest := flagsOf(p.job.Steps), func() { p.aroundSnapshot(steps) }
+	switch p.holdsTriggers = p.job.commits.Joined() && flags&wire.PausesTriggers != 0; {
+	case !p.holdsTriggers:
+		rest()
+	case flags&pausesAgain == 0: // a statement that loses these pause locks fails by itself
+		p.triggerLock(0).shutFor(rest)
+	default:
+		p.triggerLock(0).shutFor(func() { p.triggerLock(1).shutFor(rest) })
+	}
 }
 
-// pauseTriggers follows the notice by which a statement says that it has changed its rows, or has run a round of its triggers.
-func (j *job) pauseTriggers(again bool) {
-	pauseLock := j.triggerPause(j.rounds)
-	j.rounds, j.holdsTriggers = j.rounds+1, again && flagsOf(j.Steps)&pausesAgain != 0
-	if j.holdsTriggers && j.rounds > 1 {
-		j.setPauseLock(j.triggerPause(j.rounds), schema.Clear)
-		j.setPauseLock(j.triggerPause(j.rounds), schema.Shut)
+func (p *pausing) snapshotLock() pauseLock { return pauseLock{p.job, p.job.backend.PID()} }
+
+func (p *pausing) triggerLock(round int) pauseLock {
+	return pauseLock{p.job, schema.TriggerPause(p.job.backend.PID(), round)}
+}
+
+func (p *pausing) permitted() bool { return p.job.commits.Joined() || p.job.takesReplicasCuts() }
+
+func (p *pausing) aroundSnapshot(steps func()) {
+	if !pausesAtSnapshot(p.job.Request) || !p.permitted() {
+		steps()
+		return
 	}
-	if j.Cut != nil && j.Cut.Pause && !j.resumed { // it has changed none
-		j.openPauseLock(pauseLock, true)
+	// A statement whose locks were lost has skipped its rows.
+	if !p.snapshotLock().shutFor(steps) && p.resumed {
+		p.job.refuse(wire.Aborted, reasonUnpaused)
+	}
+}
+
+// take reports whether a notice announces a pause, which is then over.
+func (p *pausing) take(notice *pgproto3.ErrorResponse) bool {
+	switch {
+	case p == nil:
+		return false
+	case notice.Code == schema.Paused && pausesAtSnapshot(p.job.Request):
+		p.atSnapshot()
+	case notice.Code == schema.TriggersPaused && p.holdsTriggers:
+		p.atTriggers(notice.Message == schema.BetweenRounds)
+	default:
+		return false
+	}
+	return true
+}
+
+// atSnapshot follows each message by which a statement says that it has its snapshot.
+func (p *pausing) atSnapshot() {
+	if p.job.standing != nil || !p.permitted() {
+		return
+	}
+	p.job.noteSnapshot()
+	p.resumed = p.awaitTurn(p.snapshotLock(), false, false)
+}
+
+// atTriggers follows the notice by which a statement says that it has changed its rows, or has run a round of its triggers.
+func (p *pausing) atTriggers(again bool) {
+	j, lock := p.job, p.triggerLock(p.rounds)
+	p.rounds, p.holdsTriggers = p.rounds+1, again && flagsOf(j.Steps)&pausesAgain != 0
+	if p.holdsTriggers && p.rounds > 1 {
+		p.triggerLock(p.rounds).set(schema.Clear)
+		p.triggerLock(p.rounds).set(schema.Shut)
+	}
+	if pausesAtSnapshot(j.Request) && !p.resumed { // it has changed none
+		lock.open(true)
 		return
 	}
 	if j.Cut != nil {
@@ -156,26 +205,27 @@ func (j *job) pauseTriggers(again bool) {
 		j.flush()
 	}
 	j.streamed = true
-	j.awaitTurn(pauseLock, true, j.holdsTriggers) // it holds rows' locks, so it counts as idle, as it would once it had ended
+	p.awaitTurn(lock, true, p.holdsTriggers) // it holds rows' locks, so it counts as idle, as it would once it had ended
 }
 
 // awaitTurn tells the router that the statement waits at a pause lock. It opens that, and reports whether the statement goes on.
-func (j *job) awaitTurn(pauseLock int, idle, again bool) (goOn bool) {
+func (p *pausing) awaitTurn(lock pauseLock, idle, again bool) (goOn bool) {
+	j := p.job
 	standing := *cmp.Or(j.standing, new(wire.Standing))
 	standing.Paused, standing.Again = true, again
-	p := j.parcel(nil, wire.More)
-	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
+	question := j.parcel(nil, wire.More)
+	question.Standing, question.provisional = &standing, true // it holds nothing that PostgreSQL said
 	takesTurns := flagsOf(j.Steps)&wire.PausesTurns != 0
 	if takesTurns {
-		p.Levels = j.readLevelsAside()
+		question.Levels = j.leveling.readAside()
 	}
-	if goOn = j.ask(p, idle) && j.outlastForTriggers(); goOn && takesTurns {
+	if goOn = j.ask(question, idle) && j.outlastForTriggers(); goOn && takesTurns {
 		j.mu.Lock()
 		owed := j.resume.Levels
 		j.mu.Unlock()
-		j.catchUpAside(owed)
+		j.leveling.reachAside(owed)
 	}
-	j.openPauseLock(pauseLock, goOn)
+	lock.open(goOn)
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)
 	}

@@ -38,16 +38,16 @@ func (j *job) queueSteps() (checkable bool) {
 		case wire.DescribePortal:
 			b.DescribePortal(stepPart, step.Portal)
 		case wire.Execute:
-			j.catchUp(step)
+			j.leveling.before(step)
 			j.queueExecute(step.Portal, step.MaxRows, step.Flags|j.portals[step.Portal])
 		case wire.Copy, wire.CopyStream:
-			j.catchUp(step)
+			j.leveling.before(step)
 			j.queueCopy(step)
 		case wire.ClosePortal:
 			b.ClosePortal(stepPart, step.Portal)
 			j.notePortal(step.Portal, 0)
 		}
-		j.readLevels(step)
+		j.leveling.after(step)
 		if i == owed-1 && j.ok() {
 			j.shield()
 		}
@@ -67,7 +67,7 @@ func (j *job) queueQuery(step *wire.Step) {
 	}
 	b.Bind(quietPart, step.Portal, j.prepare(step), backend.NoValues)
 	b.DescribePortal(columnsPart, step.Portal)
-	j.catchUp(step)
+	j.leveling.before(step)
 	if j.queueExecute(step.Portal, 0, step.Flags); named && j.ok() {
 		b.ClosePortal(quietPart, step.Portal)
 	}
