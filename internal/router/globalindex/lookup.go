@@ -32,6 +32,8 @@ type Reader interface {
 	AvailableShard(preferred int) int
 	// OnPrimaries says that its transaction has left the replicas.
 	OnPrimaries() bool
+	// Wide says that it reads an old snapshot of all shards, whose entries may have been swept.
+	Wide() bool
 	// Search reads the index, or a replica of it.
 	Search(search wire.FindEntries) (wire.Found, error)
 	// Demand has what the session has written or seen, for an asynchronous index.
@@ -80,7 +82,7 @@ type lookup struct {
 func (l *Lookups) With(replica bool, start func() error) error {
 	defer func(outer attempt) { l.attempt = outer }(l.attempt)
 	for tries, startOver := 1, l.reader.Mark(); ; tries++ {
-		l.attempt = attempt{open: tries <= maxLookups, replica: replica && !l.reader.OnPrimaries()}
+		l.attempt = attempt{open: tries <= maxLookups && !l.reader.Wide(), replica: replica && !l.reader.OnPrimaries()}
 		if err := start(); !l.grew || !startOver() {
 			return err
 		}

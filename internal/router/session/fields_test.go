@@ -34,7 +34,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 		},
 		reflect.TypeFor[txn.State](): {
 			carried: "role token unheard Channels", pinning: "Tx Locks",
-			disposable: "View Interrupt ends Lookups teller watched activity line told carried Hot work", parts: "Config",
+			disposable: "View Interrupt ends Lookups teller watched activity line told retriesWide carried Hot work", parts: "Config",
 		},
 		reflect.TypeFor[txn.Coordinator](): {
 			carried: "Keeper", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",

@@ -32,6 +32,7 @@ type Shared struct {
 	ids     builtin.TransactionIDs
 	levels  sequence.Levels
 	hangUps hangUps
+	openers *wideOpeners
 	// inquiries are about the commits of other routers.
 	inquiries *resume.Inquiries
 }
@@ -42,7 +43,10 @@ func NewShared(c Cluster) *Shared {
 	codec.Orphaned, codec.Map = c.Orphaned, c.Map
 	codec.Vouches = c
 	codec.Shards = func() int { return max(len(c.Topology().Shards), c.Map().Shards()) }
-	return &Shared{fleet: c, codec: codec, referee: share.New(len(c.Topology().Shards)), config: guc.NewShared(), inquiries: resume.NewInquiries(c.AskPrimary)}
+	return &Shared{
+		fleet: c, codec: codec, referee: share.New(len(c.Topology().Shards)), config: guc.NewShared(), inquiries: resume.NewInquiries(c.AskPrimary),
+		openers: newWideOpeners(),
+	}
 }
 
 // Levels are those of the interleaved sequences.

@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -10,7 +11,7 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// Isolate comes before each statement, and is CheckIsolation but for a dump. That is a REPEATABLE READ block
+// Isolate comes before each statement, and may make its transaction wide. It is then CheckIsolation, but for a dump. That is a REPEATABLE READ block
 // whose first statement is zoneproof.begin_dump(). It takes a cut of all shards (rule 20), and may only copy
 // whole tables from it: a global index, for one, is swept with no regard for an old cut.
 func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
@@ -27,12 +28,18 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 		return pgmsg.Unsupported("after zoneproof.begin_dump() a transaction can only copy tables out", "Use COPY table TO STDOUT, or end the transaction.")
 	case p.BeginsDump() && co.modes().Isolation == repeatableRead && tx.explicit && tx.Untouched() && !co.pipeline.pending() &&
 		!co.Settings().Replica:
-		return co.cutAllShards(at)
+		err := co.cutAllShards(at.Catalog)
+		co.dumped = tx.part(0)
+		return err
+	case co.modes().Isolation == repeatableRead && at.takesSnapshot() && p.Kind != plan.Maintenance && !p.BeginsDump():
+		if err := co.widenFor(p, co.wantsWide(at)); err != nil {
+			return err
+		}
 	}
 	return co.CheckIsolation(p, at)
 }
 
-func (co *Coordinator) cutAllShards(at *Place) error {
+func (co *Coordinator) cutAllShards(under *catalog.Catalog) error {
 	tx, shards := &co.Tx, co.AllShards()
 	tx.early.freeSpares() // those are no cut
 	tx.early.taken = false
@@ -41,7 +48,7 @@ func (co *Coordinator) cutAllShards(at *Place) error {
 		if tx.IsOpen(shard) {
 			steps = append(tx.BeginAgain(), steps...)
 		}
-		return Request{Steps: steps, Catalog: at.Catalog, Scope: wire.ManyShards}
+		return Request{Steps: steps, Catalog: under, Scope: wire.ManyShards}
 	})
 	if err == nil { // the cut may have a join, and then steps to a shard that it lacks (rule 36)
 		_, err = co.fleet.CountShards(co.Interrupt.Ctx, 0, wire.ReadMap{AtOnce: true})
@@ -52,7 +59,6 @@ func (co *Coordinator) cutAllShards(at *Place) error {
 	if err != nil {
 		tx.LeaveAll()
 	}
-	co.dumped = tx.part(0)
 	return err
 }
 

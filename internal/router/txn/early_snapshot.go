@@ -33,8 +33,13 @@ type earlySnapshot struct {
 }
 
 // TakeSnapshots fixes the block's snapshot on whichever shard it will use. No pipeline may be pending.
-func (co *Coordinator) TakeSnapshots() error {
+func (co *Coordinator) TakeSnapshots(opener *plan.Plan) error {
 	tx := &co.Tx
+	if !co.Serializable() {
+		if err := co.widenFor(opener, false); err != nil || tx.Wide() {
+			return err
+		}
+	}
 	take := func(p *part) *exchange {
 		x := co.newExchange(p, []wire.Step{{Op: wire.Query, SQL: "SELECT"}}, wire.Stay, nil)
 		x.request.OnlyReads = true
@@ -112,5 +117,5 @@ func (e *earlySnapshot) freeSpares(kept ...int) {
 // missesSnapshot reports whether the request would use rows under a later snapshot than the block's.
 func (x *exchange) missesSnapshot() bool {
 	tx, p := &x.co.Tx, x.part
-	return tx.early.taken && !p.early && tx.part(p.shard) == p && slices.Contains(tx.shards, p.shard) && x.takesSnapshot()
+	return tx.early.taken && !p.early && tx.part(p.shard) == p && (tx.Wide() || slices.Contains(tx.shards, p.shard)) && x.takesSnapshot()
 }

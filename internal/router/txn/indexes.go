@@ -19,6 +19,8 @@ func (r indexReader) AvailableShard(preferred int) int { return r.co.AvailableSh
 
 func (r indexReader) OnPrimaries() bool { return r.co.Tx.onPrimaries }
 
+func (r indexReader) Wide() bool { return r.co.Tx.Wide() }
+
 func (r indexReader) Search(search wire.FindEntries) (wire.Found, error) {
 	co := r.co
 	co.Interrupt.Watch()

@@ -185,6 +185,9 @@ func (o Obligations) FindShards(values []wire.Value) ([]int, error) {
 	return slices.Compact(slices.Sorted(slices.Values(found.Shards))), err
 }
 
+var errOldRivals = pgmsg.Unsupported("a REPEATABLE READ transaction that writes to several shards cannot check this constraint across shards",
+	"Its snapshot may lack the rows that conflict. Use READ COMMITTED.")
+
 // Probe runs steps that see a primary's latest rows, with the transaction's own changes, and leave no trace. It
 // joins no shard to the transaction. Its error is [IsMisrouted] if that shard has had a step that the map lacks.
 func (o Obligations) Probe(shard int, under *owners.Map, steps []wire.Step) (output pgmsg.Answers, _ error) {
@@ -193,6 +196,8 @@ func (o Obligations) Probe(shard int, under *owners.Map, steps []wire.Step) (out
 	if p == nil || !p.wrote && (co.Isolated() || p.replica) {
 		p, end = co.outsider(shard), wire.Rollback
 		p.open.Begin, p.open.Joins, p.open.Scope = "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE", true, wire.ManyShards
+	} else if co.Tx.Wide() && len(o.Written()) > 1 {
+		return nil, errOldRivals
 	}
 	x := co.newExchange(p, steps, end, &output)
 	x.request.Footprint, x.basis = footprint.Everything, &owners.Basis{Map: under, Rows: owners.EveryRow, Keyless: true}

@@ -59,16 +59,19 @@ var errConfined = pgmsg.Unsupported("a transaction that runs SET CONSTRAINTS ins
 	"Send SET CONSTRAINTS as a statement of its own.")
 
 // CheckIsolation refuses a second shard to a transaction that was promised one
-// snapshot, or is confined. DDL reads no rows, so it doesn't count.
+// snapshot and isn't wide, or is confined. DDL reads no rows, so it doesn't count.
 func (s *State) CheckIsolation(p *plan.Plan, at *Place) error {
-	isolated, confined := s.Isolated(), s.Tx.confined || p.Has(effect.SetsConstraints)
+	isolated, confined := s.Isolated() && !s.Tx.Wide(), s.Tx.confined || p.Has(effect.SetsConstraints)
 	if !isolated && !confined || !at.takesSnapshot() || p.Kind == plan.Maintenance {
 		return nil
 	}
 	switch several := len(at.Shards) > 1 || s.Tx.UsesOtherThan(at.Only()); {
+	case several && isolated && !confined && s.Tx.breadth.opener != nil:
+		s.retriesWide = true
+		return errNotWide
 	case several && isolated:
-		return pgmsg.Unsupported("a "+s.modes().Isolation+" transaction cannot use more than one shard",
-			"Give every statement in it the same shard key, the first included, or use READ COMMITTED.")
+		return pgmsg.Unsupported("this "+s.modes().Isolation+" transaction cannot use more than one shard",
+			"Give every statement in it the same shard key. Or else use REPEATABLE READ, and put a query before any LOCK or DDL.")
 	case several:
 		return errConfined
 	}

@@ -58,6 +58,9 @@ type State struct {
 	// told, if set, takes what the transaction's statements ask of the router.
 	told func(notice string)
 
+	// retriesWide says that its next REPEATABLE READ transaction is to be wide.
+	retriesWide bool
+
 	unheard unheard
 	// carried is nil unless the session is behind a door.
 	carried *Carried

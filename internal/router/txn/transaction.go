@@ -59,10 +59,11 @@ type transaction struct {
 	started bool
 	last    int
 	// shards are those whose rows it has used, and keyed says that a key chose one.
-	shards []int
-	keyed  bool
-	first  firstKey
-	early  earlySnapshot
+	shards  []int
+	keyed   bool
+	first   firstKey
+	early   earlySnapshot
+	breadth breadth
 	// dumps says that it has called zoneproof.begin_dump.
 	dumps bool
 	// confined says that code may have run SET CONSTRAINTS, so that it can use no second shard.
@@ -134,7 +135,9 @@ func (tx *transaction) Use(at *Place) {
 	if !at.takesSnapshot() {
 		return
 	}
-	tx.early.freeSpares(tx.last)
+	if !tx.Wide() {
+		tx.early.freeSpares(tx.last)
+	}
 	usesRows := at.Scope != wire.NoKey || !at.Footprint.Empty() // unlike an advisory lock or a nextval
 	tx.Clock.Use(at.Site(), usesRows, at.WritesRows || usesRows && at.Flags&wire.Writes != 0, at.Ticks, at.Flags&wire.DDL != 0)
 	if len(at.Shards) > 1 {
@@ -292,6 +295,9 @@ func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 
 // endTransaction starts the next transaction, once this one's parts are over.
 func (co *Coordinator) endTransaction(committed bool) {
+	if co.Tx.breadth.opener != nil && (co.retriesWide || co.Tx.Wide()) {
+		co.learnBreadth()
+	}
 	co.Tx.abandon()
 	co.Tx.levels.End(&co.levels, committed)
 	co.EndClock()

@@ -59,7 +59,7 @@ func (s *Env) LastStatement() bool { return !s.Tx.Explicit() && s.Client.SyncsNe
 
 // Alone reports whether the running statement is all of its transaction, and may drop the parts that only read.
 func (s *Env) Alone() bool {
-	return s.LastStatement() && !s.Tx.InBlock() && s.Tx.Untouched() && !s.Serializable()
+	return s.LastStatement() && !s.Tx.InBlock() && s.Tx.Untouched() && !s.Serializable() && !s.Tx.Wide()
 }
 
 // QueryCatalogs returns the output of SQL about the system catalogs, as the transaction sees them.

@@ -136,7 +136,7 @@ type merging struct {
 func (q *Query) start(all *Session, p Portal, staysOpen bool, read func(*merging) error) error {
 	s := all.env
 	s.Out.FlushIfDue()
-	mark, fresh := s.Out.Position(), s.Tx.Untouched()
+	mark, fresh := s.Out.Position(), s.Tx.Untouched() && !s.Tx.Wide()
 	var err error
 	var again executor.Restarts
 	for again.Begin(); ; {

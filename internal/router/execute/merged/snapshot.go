@@ -27,7 +27,7 @@ const repeatableReadSQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
 
 // run starts a query, on one global snapshot if it is such a one.
 func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, error) {
-	if m.uncut = m.explains; m.explains {
+	if m.uncut = m.explains || m.s.Tx.Wide(); m.uncut {
 		return query.Run(x)
 	}
 	count, shards, err := query.Scans(x)

@@ -184,6 +184,8 @@ func callOnEdits(sql string, edits []byte) []wire.Step {
 	}
 }
 
+var errIsolated = pgmsg.Unsupported("writing or locking a reference table above READ COMMITTED is not supported", "Use a transaction of its own, at READ COMMITTED.")
+
 // onCopies runs steps on every shard but 0. The client may not be allowed to read the rows
 // of the edits, so it gets none of the output, and none of an error's context, which can quote them.
 func onCopies(s *executor.Env, p *plan.Plan, steps []wire.Step) ([]pgmsg.Answers, error) {
@@ -191,6 +193,9 @@ func onCopies(s *executor.Env, p *plan.Plan, steps []wire.Step) ([]pgmsg.Answers
 	all.Basis = owners.Basis{Map: s.View.Map(), Rows: owners.Rows{Use: owners.Whichever}}
 	all.Reach = snapshot.ReachOf(p, &plan.Route{Footprint: footprint.Everything})
 	if p.Kind != plan.DDL {
+		if s.Isolated() && len(all.Shards) > 1 {
+			return nil, errIsolated
+		}
 		if err := s.CheckIsolation(p, &all); err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ func (sp *Spread) runByKind() error {
 
 // NeedsSnapshot reports whether a statement that reads some shards could see part of a commit.
 func NeedsSnapshot(s *executor.Env, shards []int) bool {
-	return len(shards) > 1 || len(shards) == 1 && s.Lookups.Narrowed()
+	return !s.Tx.Wide() && (len(shards) > 1 || len(shards) == 1 && s.Lookups.Narrowed())
 }
 
 func (sp *Spread) runInOrder() error {

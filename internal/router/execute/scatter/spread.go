@@ -103,7 +103,7 @@ func (sp *Spread) Run() error {
 	s := sp.s
 	s.Out.FlushIfDue()
 	mark := s.Out.Position()
-	fresh := !slices.ContainsFunc(sp.place.Shards, s.Tx.HasPart)
+	fresh := !slices.ContainsFunc(sp.place.Shards, s.Tx.HasPart) && !s.Tx.Wide()
 	if !fresh && sp.plan.Has(effect.Writes) {
 		if err := s.Co.ConfirmMap(&sp.basis); err != nil {
 			return err
