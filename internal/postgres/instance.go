@@ -82,6 +82,8 @@ type Instance struct {
 	ws       *workspace.Workspace
 	settings map[string]string
 	server   *Server // the last one started
+	// allowedExtensions are those that the database's owner may create, beside the trusted ones.
+	allowedExtensions []string
 	// misread says that this run has failed to read its data.
 	misread atomic.Bool
 	// overrun has the numbers of the files whose end this run has read past, until they are judged.
@@ -105,10 +107,13 @@ func Open(config Config) (*Instance, error) {
 	}
 	i := &Instance{Data: datadir.In(ws, dataDir), Quarantine: quarantine.In(ws), verifier: verify.New(ws), ws: ws}
 	if i.settings, err = allSettings(ws, config.Settings); err == nil {
-		err = errors.Join(i.configureLimits(config), i.takeSlotLimit(), i.takeRetention())
+		err = errors.Join(i.configureLimits(config), i.takeSlotLimit(), i.takeRetention(), i.takeAllowedExtensions())
 	}
 	if err == nil {
 		err = i.tidy()
+	}
+	if err == nil {
+		err = i.allowExtensions()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Dir, err), ws.Close())

@@ -43,6 +43,7 @@ type Health struct {
 	full   error // of its disk
 	lapsed error // its certificate
 	misfit error // of its libraries
+	lack   error // of an extension
 	stale  error // the proof that its disk has lost a write
 	// damaged says that its data has a corrupt or stale page, and doubted that the cause is its WAL.
 	damaged, doubted bool
@@ -89,6 +90,12 @@ func (h *Health) NoteMisfit(misfit error) {
 	h.diagnose()
 }
 
+// NoteLack takes what it can't load of the extensions in use, or nil.
+func (h *Health) NoteLack(lack error) {
+	h.lack = lack
+	h.diagnose()
+}
+
 // NoteSurvey takes what the files have shown before a vote.
 func (h *Health) NoteSurvey(survey verify.Survey) {
 	if survey.Doubted && !h.doubted || survey.Corrupt && !h.damaged {
@@ -130,7 +137,7 @@ func (h *Health) noteStale(proof error) {
 
 // diagnose tells the election.
 func (h *Health) diagnose() {
-	sickness := cmp.Or(h.full, h.lapsed, h.stale, sicknesses[h.standing], h.misfit)
+	sickness := cmp.Or(h.full, h.lapsed, h.stale, sicknesses[h.standing], h.misfit, h.lack)
 	if h.doubted {
 		sickness = cmp.Or(sickness, errDoubted)
 	} else if h.damaged {

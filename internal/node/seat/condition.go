@@ -37,6 +37,8 @@ type conditions struct {
 	foreign [election.Seats]bool
 
 	libraries libraries.Finding
+	// extensions guard themselves.
+	extensions libraries.Extensions
 }
 
 type peerCondition struct {

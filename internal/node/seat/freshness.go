@@ -108,7 +108,9 @@ type replica struct {
 	giveUp context.CancelCauseFunc
 	shown
 	vetter *libraries.Vetter
-	log    wal.Tap
+	// extensions may be nil.
+	extensions *libraries.Extensions
+	log        wal.Tap
 	// complete is the seat's, so that reads go on while a new primary settles the parts that it found.
 	complete *completeness
 
@@ -165,7 +167,7 @@ func (r *replica) Readable() bool {
 	case <-r.done:
 		return false
 	default:
-		return staleness < readableLimit && r.complete.readable() && !r.muted.Load() && !r.vetter.Unfit()
+		return staleness < readableLimit && r.complete.readable() && !r.muted.Load() && !r.vetter.Unfit() && !r.extensions.Lacking()
 	}
 }
 

@@ -31,6 +31,14 @@ func (s *Seat) inspectLibraries(ctx context.Context, server *postgres.Server) (l
 	return found, err
 }
 
+// watchExtensions makes a seat sick while it can't load one that is in use.
+func (s *Seat) watchExtensions(ctx context.Context, server *postgres.Server, durable func() wal.LSN) {
+	s.conditions.extensions.Watch(ctx, libraries.Watched{
+		Server: server, Connect: s.postgres.Connect, Durable: durable,
+		Note: func(lack error) { s.change(func() { s.health.NoteLack(lack) }) },
+	})
+}
+
 // vetLibraries runs a replica's Vetter.
 func (s *Seat) vetLibraries(ctx context.Context, task election.Task, r *replica, server *postgres.Server, inspected func()) {
 	_ = server.Ready(ctx) // if it never is, the inspections fail

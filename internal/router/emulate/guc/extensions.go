@@ -9,8 +9,11 @@ import (
 
 // A backend checks an extension's setting only once it has loaded the library. Any of a session's backends may have, so a value must pass that check.
 
-// libraryOf returns the trusted extension to which a setting belongs, or "".
+// libraryOf returns the extension to which a setting belongs, or "".
 func libraryOf(name string) string {
+	if strings.HasPrefix(name, "hnsw.") || strings.HasPrefix(name, "ivfflat.") {
+		return "vector"
+	}
 	for _, known := range builtin.SettingOf {
 		if library, _, _ := strings.Cut(known, "."); strings.HasPrefix(name, library+".") {
 			return library

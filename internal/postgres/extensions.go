@@ -1,0 +1,63 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// PostgreSQL lets a database's owner create only the extensions whose control files call them trusted. So a node gives it a
+// folder of control files to search first, each of which includes the real one and adds that word.
+
+const (
+	// allowedExtensionsName is given like one of PostgreSQL's settings, and lists more than the harmless ones.
+	allowedExtensionsName = "zoneproof.allowed_extensions"
+	controlPathName       = "extension_control_path"
+	allowedDir            = runDir + "/allowed"
+	// harmlessExtensions reach no file, server or table by themselves, and their scripts call nothing that a user could have made.
+	harmlessExtensions = "bloom, vector"
+)
+
+var extensionName = regexp.MustCompile(`^[a-z0-9_][a-z0-9_-]*$`)
+
+// takeAllowedExtensions takes them out of the settings.
+func (i *Instance) takeAllowedExtensions() error {
+	i.allowedExtensions = strings.Fields(strings.ReplaceAll(harmlessExtensions+","+i.settings[allowedExtensionsName], ",", " "))
+	delete(i.settings, allowedExtensionsName)
+	for _, name := range i.allowedExtensions {
+		if !extensionName.MatchString(name) {
+			return fmt.Errorf("%s has %q, which is not the name of an extension", allowedExtensionsName, name)
+		}
+	}
+	path, given := i.settings[controlPathName]
+	if !given {
+		path = "$system"
+	}
+	i.settings[controlPathName] = i.ws.ProgramPath(allowedDir) + ":" + path
+	return nil
+}
+
+// allowExtensions writes the control files of those that the machine has.
+func (i *Instance) allowExtensions() error {
+	system, err := i.ws.Run(context.Background(), "pg_config", "--sharedir")
+	if err != nil {
+		i.ws.Log().Warn("cannot find PostgreSQL's extensions, so only its trusted ones can be created", "err", err)
+	}
+	folders := strings.Split(strings.ReplaceAll(i.settings[controlPathName], "$system", strings.TrimSpace(system)), ":")[1:]
+	err = errors.Join(os.MkdirAll(i.ws.Path(allowedDir, "extension"), 0o700), i.ws.HandOver(allowedDir), i.ws.HandOver(allowedDir+"/extension"))
+	for _, name := range i.allowedExtensions {
+		for _, folder := range folders {
+			original := filepath.Join(folder, "extension", name+".control")
+			if _, missing := os.Stat(original); missing == nil {
+				err = errors.Join(err, i.ws.WriteFile(allowedDir+"/extension/"+name+".control", fmt.Sprintf(
+					"directory = '%s'\ninclude_if_exists '%s'\ntrusted = true\n", settingQuoter.Replace(filepath.Dir(original)), settingQuoter.Replace(original))))
+				break
+			}
+		}
+	}
+	return err
+}
