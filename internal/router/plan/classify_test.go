@@ -89,7 +89,7 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			ALTER ROLE r SET search_path = s
 			CREATE PUBLICATION p
 			CREATE FOREIGN TABLE f () SERVER s
-			SET ROLE r
+			SET SESSION AUTHORIZATION r
 			SET SESSION AUTHORIZATION r
 			SET TRANSACTION SNAPSHOT 'x'
 			SET standard_conforming_strings = no

@@ -40,10 +40,8 @@ const exitOnError = "exit_on_error"
 // Planner applies it to SET; a router must apply it to a client's start-up options.
 func CheckSetting(name, value string) error {
 	switch name = lexer.LowerASCII(name); name {
-	case "role", "session_authorization":
-		if name != "role" || value != "none" {
-			return sqlerr.Unsupported("changing the session's role", "Connect as that role.")
-		}
+	case "session_authorization":
+		return sqlerr.Unsupported("changing the session's user", "Use SET ROLE, or connect as that role.")
 	case "seed":
 		return errSeed
 	case "standard_conforming_strings":
@@ -229,6 +227,8 @@ func changeSetting(f *finding.Findings, change SettingChange) {
 	switch name := change.Name; {
 	case name == "" || isMode(name) || strings.HasPrefix(name, ast.OwnSchema+"."):
 		f.Refuse(errSetConfig)
+	case name == setting.Role: // what follows it was planned for the old one
+		f.Refuse(sqlerr.Unsupported("changing the role inside a query or a function", "Send SET ROLE, or a SELECT of only set_config calls."))
 	case name == "search_path" && f.InCode:
 		f.RefuseIfSharded(sqlerr.Unsupported("changing search_path inside a function", "Give the function a SET clause."))
 	default:

@@ -36,6 +36,7 @@ var Defaults = &Values{IdleLockTimeout: 2 * time.Second}
 // PostgreSQL's settings that the router reads.
 const (
 	SearchPath        = "search_path"
+	Role              = "role"
 	RowSecurity       = "row_security"
 	DefaultIsolation  = "default_transaction_isolation"
 	DefaultReadOnly   = "default_transaction_read_only"

@@ -58,7 +58,7 @@ func (s *State) Scope() plan.Scope {
 		s.followRename(c)
 	}
 	return plan.Scope{
-		Catalog: c, SearchPath: s.Config.Parameter(setting.SearchPath), Role: s.role.Name, RowSecurityOff: s.RowSecurityOff(),
+		Catalog: c, SearchPath: s.Config.Parameter(setting.SearchPath), Role: s.Role().Name, RowSecurityOff: s.RowSecurityOff(),
 		MadeUpZone: timeword.MakesUpNames(s.Config.Parameter(plan.TimeZone)),
 	}
 }

@@ -111,7 +111,7 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 		return co.changeChannels(listen.Change{Channel: p.Name, Listens: p.Kind == plan.Listen})
 	case plan.Discard:
 		co.Locks.Free()
-		if err := cmp.Or(co.changeChannels(listen.Change{}), co.Config.ResetAll()); err != nil {
+		if err := cmp.Or(co.changeChannels(listen.Change{}), co.Config.ResetAll(), co.Config.ResetRole()); err != nil {
 			return err
 		}
 		return co.Commit()

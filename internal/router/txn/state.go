@@ -153,9 +153,6 @@ func (s *State) OnTold(take func(notice string)) { s.told = take }
 // Ending reports whether the last error came from the commit itself.
 func (s *State) Ending() bool { return s.Tx.ending }
 
-// Role is the client's, under the name that it has now.
-func (s *State) Role() catalog.Role { return s.role }
-
 // Activity is the session's row of pg_stat_activity, or nil.
 func (s *State) Activity() *activity.Session { return s.activity }
 

@@ -30,7 +30,7 @@ DECLARE
     start bigint := s.seqstart + s.seqincrement * zoneproof.this_shard();
     increment bigint := s.seqincrement * zoneproof.shard_count();
 BEGIN
-    IF NOT pg_has_role(session_user, s.relowner, 'SET') THEN
+    IF NOT pg_has_role(zoneproof.client_role(), s.relowner, 'SET') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of sequence %s', s.name);
     END IF;
     -- Only shard 0 knows where the sequence stands, and the others begin from its START.
@@ -110,7 +110,7 @@ BEGIN
     FOR source, revival IN
         SELECT r.relid, format('ALTER SEQUENCE %s RESTART %s', r.name, least(greatest(coalesce(start, seqstart), seqmin), seqmax))
         FROM zoneproof.relations r JOIN pg_sequence ON seqrelid = r.relid
-        WHERE zoneproof.this_shard() <> 0 AND pg_has_role(session_user, r.relowner, 'USAGE')
+        WHERE zoneproof.this_shard() <> 0 AND pg_has_role(zoneproof.client_role(), r.relowner, 'USAGE')
             AND r.relid NOT IN (SELECT relid FROM zoneproof.interleaved)
             AND CASE tag WHEN 'ALTER SEQUENCE' THEN strpos(statement, lower(r.relname)) > 0 ELSE r.relid IN (
                 SELECT sequence FROM pg_class t, zoneproof.sequences_of(t.oid) WHERE t.oid >= 16384 AND strpos(statement, lower(t.relname)) > 0) END
@@ -180,10 +180,10 @@ BEGIN
     SELECT * INTO s FROM zoneproof.sequences WHERE relid = sequence;
     IF NOT FOUND THEN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a sequence', sequence);
-    ELSIF NOT (has_sequence_privilege(session_user, sequence, 'UPDATE') OR pg_has_role(session_user, s.relowner, 'USAGE')) THEN
+    ELSIF NOT (has_sequence_privilege(zoneproof.client_role(), sequence, 'UPDATE') OR pg_has_role(zoneproof.client_role(), s.relowner, 'USAGE')) THEN
         -- Whether it was granted UPDATE is lost: see forbid_setval.
         PERFORM zoneproof.refuse(format('only its owner can set the sequence %s, which is interleaved among the shards', s.name), 'Call setval as that role.')
-        WHERE s.start IS NOT NULL AND has_sequence_privilege(session_user, sequence, 'USAGE');
+        WHERE s.start IS NOT NULL AND has_sequence_privilege(zoneproof.client_role(), sequence, 'USAGE');
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', s.name);
     ELSIF s.start IS NULL THEN
         RETURN CASE WHEN zoneproof.this_shard() = 0 THEN pg_catalog.setval(sequence, value, called) ELSE value END;
@@ -216,7 +216,7 @@ CREATE OR REPLACE FUNCTION zoneproof.next_identity("table" regclass, "column" te
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.require_direct_call();
-    IF NOT has_any_column_privilege(session_user, "table", 'INSERT')
+    IF NOT has_any_column_privilege(zoneproof.client_role(), "table", 'INSERT')
         OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = "table" AND attname = "column" AND attidentity <> '')
     THEN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', "table");

@@ -55,7 +55,7 @@ STABLE RETURN NOT EXISTS (
         SELECT refclassid, refobjid FROM pg_depend
         WHERE (classid, objid, deptype) = (d.tableoid, d.oid, 'n') AND (refclassid, refobjid) <> ('pg_class'::regclass, source)
         UNION ALL SELECT 'pg_type'::regclass, pg_basetype(atttypid)) AS named, pg_identify_object(refclassid, refobjid, 0) AS object
-    WHERE attrelid = "table" AND attname = "column" AND NOT has_schema_privilege(session_user, object.schema::regnamespace::oid, 'USAGE'));
+    WHERE attrelid = "table" AND attname = "column" AND NOT has_schema_privilege(zoneproof.client_role(), object.schema::regnamespace::oid, 'USAGE'));
 
 -- Returns the step of a column's sequence on this shard, where it stood once it had caught up with
 -- the given value, and then so many further values. If they are to be a block, with no gap, it gives only the first.
@@ -80,12 +80,12 @@ BEGIN
     JOIN zoneproof.sequence_uses u ON (u.relid, u.attnum) = (defined.attrelid, defined.attnum)
     JOIN zoneproof.interleaved i ON i.relid = u.sequence
     LEFT JOIN zoneproof.default_texts d ON (d.relid, d.attnum) = (a.attrelid, a.attnum)
-    WHERE a.attrelid = "table" AND a.attname = "column" AND has_any_column_privilege(session_user, "table", 'INSERT')
-        AND (a.attidentity <> '' OR has_sequence_privilege(session_user, u.sequence, 'USAGE, UPDATE')
+    WHERE a.attrelid = "table" AND a.attname = "column" AND has_any_column_privilege(zoneproof.client_role(), "table", 'INSERT')
+        AND (a.attidentity <> '' OR has_sequence_privilege(zoneproof.client_role(), u.sequence, 'USAGE, UPDATE')
             AND (d.text ~ 'nextval\(' OR d.text !~ 'currval\('));
     IF NOT FOUND THEN
         RETURN NULL;
-    ELSIF NOT replaceable OR NOT has_column_privilege(session_user, "table", "column", 'INSERT')
+    ELSIF NOT replaceable OR NOT has_column_privilege(zoneproof.client_role(), "table", "column", 'INSERT')
         OR beyond IS NULL AND NOT zoneproof.may_spell_default("table", "column", source)
         OR EXISTS (SELECT FROM zoneproof.default_texts d WHERE d.relid = "table" AND d.text ~ '\m(currval|lastval)\(')
     THEN

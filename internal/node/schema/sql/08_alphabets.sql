@@ -22,7 +22,7 @@ CREATE OR REPLACE FUNCTION zoneproof.use_all_alphabets() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_monetary = 'C.UTF-8' AS $$ -- which fails on a machine without that locale
 BEGIN
     PERFORM zoneproof.require_permit(''), zoneproof.refuse_code(but_blocks => true);
-    IF NOT pg_has_role(session_user, 'pg_database_owner', 'USAGE') THEN
+    IF NOT pg_has_role(zoneproof.client_role(), 'pg_database_owner', 'USAGE') THEN
         RAISE insufficient_privilege USING MESSAGE = 'must be owner of the database';
     END IF;
     UPDATE zoneproof.ddl SET alphabets_author = pg_current_xact_id()

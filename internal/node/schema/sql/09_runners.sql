@@ -229,7 +229,7 @@ BEGIN
         PERFORM zoneproof.refuse(format('the code of %s cannot be run as its owner', member::regclass),
             format('Give %s and any partitions or children one owner, and grant that role USAGE on its schema.', relation))
         FROM unnest(members) AS member WHERE zoneproof.has_code(member);
-        chosen := quote_ident(session_user)::regrole;
+        chosen := quote_ident(zoneproof.client_role())::regrole;
     END IF;
     PERFORM zoneproof.provide_runners(chosen);
     RETURN chosen;

@@ -53,7 +53,7 @@ CREATE OR REPLACE FUNCTION zoneproof.finish_index_concurrently(target regclass) 
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     indexed regclass := (SELECT indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid
-        WHERE indexrelid = target AND pg_has_role(session_user, relowner, 'USAGE'));
+        WHERE indexrelid = target AND pg_has_role(zoneproof.client_role(), relowner, 'USAGE'));
 BEGIN
     PERFORM zoneproof.require_direct_call();
     IF indexed IS NULL THEN
@@ -76,7 +76,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     indexed regclass := (SELECT indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid
         WHERE indexrelid = target AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = target)
-            AND (pg_has_role(session_user, relowner, 'USAGE') OR NOT indisunique AND has_table_privilege(session_user, c.oid, 'MAINTAIN')
+            AND (pg_has_role(zoneproof.client_role(), relowner, 'USAGE') OR NOT indisunique AND has_table_privilege(zoneproof.client_role(), c.oid, 'MAINTAIN')
                 -- Such a role gets only an index whose row a rebuild has changed.
                 AND seen = (SELECT xmin FROM pg_class WHERE oid = target)
                 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND xmin = seen)));
@@ -111,9 +111,9 @@ BEGIN
                 WHEN 'all tables' THEN NOT indisunique
                 WHEN 'schema' THEN relnamespace = target
                 ELSE true END
-            AND (has_table_privilege(session_user, c.oid, 'MAINTAIN') OR pg_has_role(session_user, 'pg_database_owner', 'USAGE')
-                OR scope = 'schema' AND pg_has_role(session_user, nspowner, 'USAGE')
-                OR scope = 'table' AND has_table_privilege(session_user, target, 'MAINTAIN'))
+            AND (has_table_privilege(zoneproof.client_role(), c.oid, 'MAINTAIN') OR pg_has_role(zoneproof.client_role(), 'pg_database_owner', 'USAGE')
+                OR scope = 'schema' AND pg_has_role(zoneproof.client_role(), nspowner, 'USAGE')
+                OR scope = 'table' AND has_table_privilege(zoneproof.client_role(), target, 'MAINTAIN'))
         ORDER BY indrelid
     LOOP
         PERFORM zoneproof.lock_indexed(unfinished.indrelid, exclusively => true); -- a query may still use one whose drop was interrupted

@@ -2,8 +2,8 @@
 -- reach any table, whether or not the client trusts its owner. No statement here is the caller's own text.
 
 CREATE OR REPLACE FUNCTION zoneproof.client_reads_all(relation oid) RETURNS boolean STABLE
-RETURN (SELECT has_table_privilege(session_user, oid, 'SELECT') AND has_schema_privilege(session_user, relnamespace, 'USAGE')
-        AND (NOT relrowsecurity OR NOT relforcerowsecurity AND pg_has_role(session_user, relowner, 'USAGE'))
+RETURN (SELECT has_table_privilege(zoneproof.client_role(), oid, 'SELECT') AND has_schema_privilege(zoneproof.client_role(), relnamespace, 'USAGE')
+        AND (NOT relrowsecurity OR NOT relforcerowsecurity AND pg_has_role(zoneproof.client_role(), relowner, 'USAGE'))
     FROM pg_class WHERE oid = relation);
 
 -- Returns a table's owner, if a statement has asked, and its client may.
@@ -33,7 +33,7 @@ DECLARE
     following text;
 BEGIN
     role := zoneproof.owner_for_client(relation, zoneproof.client_reads_all(relation)
-        AND has_table_privilege(session_user, relation, CASE WHEN deletes THEN 'DELETE' ELSE 'UPDATE' END)
+        AND has_table_privilege(zoneproof.client_role(), relation, CASE WHEN deletes THEN 'DELETE' ELSE 'UPDATE' END)
         AND (action IS NULL OR action IN ('c', 'n') AND NOT zoneproof.shows_who_acts(c)));
     SELECT string_agg(format('%I OPERATOR(pg_catalog.=) ANY ($1[%s]::pg_catalog.%I[])', attname, place,
             CASE zoneproof.key_type(atttypid) WHEN 'integer' THEN 'int8' WHEN 'text' THEN 'text' ELSE (SELECT typname FROM pg_type WHERE oid = atttypid) END), ' AND ')
@@ -81,10 +81,10 @@ BEGIN
     role := zoneproof.owner_for_client(relation, CASE job
         WHEN 'find_rivals' THEN zoneproof.client_reads_all(relation)
         WHEN 'list_keys' THEN zoneproof.client_reads_all(relation)
-        WHEN 'held_rows' THEN zoneproof.client_reads_all(relation) AND has_any_column_privilege(session_user, relation, 'UPDATE')
-        ELSE zoneproof.this_shard() <> 0 AND has_any_column_privilege(session_user, relation, 'SELECT') AND CASE
-            WHEN arguments[3] IS NULL THEN has_table_privilege(session_user, relation, 'DELETE')
-            ELSE has_any_column_privilege(session_user, relation, CASE WHEN job = 'repeat_edits' AND arguments[2] IS NULL THEN 'INSERT' ELSE 'UPDATE' END) END END);
+        WHEN 'held_rows' THEN zoneproof.client_reads_all(relation) AND has_any_column_privilege(zoneproof.client_role(), relation, 'UPDATE')
+        ELSE zoneproof.this_shard() <> 0 AND has_any_column_privilege(zoneproof.client_role(), relation, 'SELECT') AND CASE
+            WHEN arguments[3] IS NULL THEN has_table_privilege(zoneproof.client_role(), relation, 'DELETE')
+            ELSE has_any_column_privilege(zoneproof.client_role(), relation, CASE WHEN job = 'repeat_edits' AND arguments[2] IS NULL THEN 'INSERT' ELSE 'UPDATE' END) END END);
     IF job = 'list_keys' THEN
         RETURN QUERY SELECT * FROM zoneproof.read_as(role, 'SELECT to_json(r)::text FROM zoneproof.list_keys($1[1]::integer) AS r', arguments);
         RETURN;

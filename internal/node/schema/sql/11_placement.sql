@@ -95,7 +95,7 @@ BEGIN
         WHERE chosen = previous;
         UPDATE zoneproof.ddl SET repair = chosen WHERE chosen IS NOT NULL;
     END IF;
-    IF chosen IS NULL OR pg_get_userbyid(zoneproof.owner_of(id)) = session_user THEN
+    IF chosen IS NULL OR pg_get_userbyid(zoneproof.owner_of(id)) = zoneproof.client_role() THEN
         RETURN chosen;
     END IF;
     PERFORM zoneproof.act_as(zoneproof.owner_of_family(id), chosen);
@@ -124,7 +124,7 @@ BEGIN
     SELECT * INTO t FROM zoneproof.tables WHERE relid = target;
     IF NOT FOUND THEN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a table that can be sharded', target);
-    ELSIF NOT pg_has_role(session_user, t.relowner, 'USAGE') THEN
+    ELSIF NOT pg_has_role(zoneproof.client_role(), t.relowner, 'USAGE') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of table %s', t.name);
     ELSIF target_column IS NOT NULL AND target_column NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0) THEN
         RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', target_column, t.name);

@@ -55,7 +55,7 @@ BEGIN
     ELSE
         RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*), $3)::pg_catalog.text
             FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED', target)
-        USING addresses, target, current_user OPERATOR(pg_catalog.<>) session_user; -- what the client has listed itself, it can repeat
+        USING addresses, target, current_user OPERATOR(pg_catalog.<>) zoneproof.client_role(); -- what the client has listed itself, it can repeat
     END IF;
 END $$;
 

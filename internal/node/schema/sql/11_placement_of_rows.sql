@@ -124,7 +124,7 @@ BEGIN
     PERFORM zoneproof.require_permit(''), zoneproof.require_direct_call();
     FOR s IN
         SELECT * FROM zoneproof.sequences
-        WHERE start IS NULL AND feeds_sharded AND NOT numbers_keys AND pg_has_role(session_user, relowner, 'SET') AND zoneproof.shard_count() > 1
+        WHERE start IS NULL AND feeds_sharded AND NOT numbers_keys AND pg_has_role(zoneproof.client_role(), relowner, 'SET') AND zoneproof.shard_count() > 1
     LOOP
         EXECUTE format('ALTER SEQUENCE %s CACHE 1', s.name); -- for its lock
         stood := stood || jsonb_build_object(s.name, pg_get_sequence_data(s.relid));

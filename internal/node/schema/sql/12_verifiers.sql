@@ -2,8 +2,8 @@
 CREATE OR REPLACE FUNCTION zoneproof.verifier(role oid) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_database WHERE datname = current_database() AND pg_get_userbyid(datdba) = session_user)
-        OR NOT pg_has_role(session_user, role, 'MEMBER WITH ADMIN OPTION')
+    IF NOT EXISTS (SELECT FROM pg_database WHERE datname = current_database() AND pg_get_userbyid(datdba) = zoneproof.client_role())
+        OR NOT pg_has_role(zoneproof.client_role(), role, 'MEMBER WITH ADMIN OPTION')
     THEN
         RAISE insufficient_privilege USING MESSAGE = format('permission denied to read the password of role %s', role::regrole),
             HINT = 'Only the database''s owner may, for the roles that it administers.';

@@ -4,7 +4,7 @@
 CREATE OR REPLACE FUNCTION zoneproof.begin_dump() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    forced oid[] := ARRAY(SELECT oid FROM pg_class WHERE relforcerowsecurity AND pg_has_role(session_user, relowner, 'USAGE'));
+    forced oid[] := ARRAY(SELECT oid FROM pg_class WHERE relforcerowsecurity AND pg_has_role(zoneproof.client_role(), relowner, 'USAGE'));
 BEGIN
     PERFORM zoneproof.require_direct_call();
     IF forced <> '{}' THEN

@@ -48,6 +48,8 @@ type Client interface {
 	Output() *pgmsg.Output
 	// Identity gives its role, and its catalog's version. Own says that its transaction has changed that catalog.
 	Identity() (role string, version uint64, own bool)
+	// MaySetRole fails if the shards can't follow SET ROLE.
+	MaySetRole() error
 }
 
 // Shared holds what the sessions of one router have learned from PostgreSQL.
@@ -298,16 +300,34 @@ func (st *Session) checkReset(name string) error {
 	return err
 }
 
-// ResetAll is RESET ALL.
+// ResetRole is what DISCARD ALL does besides.
+func (st *Session) ResetRole() error {
+	if st.current.Agrees(setting.Role, st.startup) {
+		return nil
+	}
+	return st.adopt(setting.Role, st.current.Like(setting.Role, st.startup), false)
+}
+
+// ResetAll is RESET ALL, which leaves the role.
 func (st *Session) ResetAll() error {
 	for _, given := range slices.Concat(st.current.List, st.session.List, st.startup.List) {
+		if given.Name == setting.Role {
+			continue
+		}
 		if err := st.adopt(given.Name, st.current.Like(given.Name, st.startup), false); err != nil {
 			return err
 		}
 	}
-	st.session, st.current = st.startup, st.startup
+	st.session, st.current = st.startupWithRoleOf(st.session), st.startupWithRoleOf(st.current)
 	st.token.Reset()
 	return nil
+}
+
+func (st *Session) startupWithRoleOf(values *setting.Values) *setting.Values {
+	if values.Agrees(setting.Role, st.startup) {
+		return st.startup
+	}
+	return st.startup.Like(setting.Role, values)
 }
 
 // adopt makes one setting's change current, on the transaction's participants too. They
@@ -366,6 +386,11 @@ func (st *Session) spell(name, value string) (string, error) {
 	library := libraryOf(name)
 	if setting.IsOwn(name) || IsCustom(name) && library == "" || name == "application_name" && plainName(value) {
 		return value, nil
+	}
+	if name == setting.Role && value != "none" {
+		if err := st.client.MaySetRole(); err != nil {
+			return "", err
+		}
 	}
 	role, version, own := st.client.Identity()
 	key := spellingKey{version: version, role: role, name: name, value: value, beside: st.builtInSettings()}
