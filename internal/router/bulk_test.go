@@ -183,7 +183,7 @@ func testBulkRefusals(w twins) {
 		"INSERT INTO numbers (k) SELECT oid::int FROM pg_class",
 		"COPY numbers FROM '/etc/hostname'",
 		"COPY words FROM STDIN (ENCODING 'SJIS')",
-		"BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO numbers (k) VALUES (1), (2), (3), (4)",
+		"BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO numbers (k) VALUES (1), (2), (3), (4)",
 	} {
 		require.Contains(w, owner.do(query(sql)), "error 0A000", sql)
 		owner.do(query("ROLLBACK"))

@@ -138,7 +138,7 @@ func testReadOnlySession(t *testing.T, f fixture) {
 func testOneSnapshot(t *testing.T, f fixture) {
 	c := f.session(t, 0)
 	for _, second := range []string{"SELECT n FROM t WHERE k = KB", "SELECT n FROM t"} {
-		c.must("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 0 WHERE k = KA")
+		c.must("BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE t SET n = 0 WHERE k = KA")
 		c.expect(second, "error 0A000", "ready E")
 		c.expect("COMMIT", "ROLLBACK", "ready I")
 	}

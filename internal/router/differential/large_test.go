@@ -68,7 +68,7 @@ func (s servers) token(t *testing.T) string {
 func testBounds(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.cluster.refused("SELECT max(length(long)) OVER () FROM events, LATERAL (SELECT repeat(name, 100) AS long) l ORDER BY lag(long) OVER ()",
-		"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM events", "SELECT id FROM events ORDER BY id LIMIT 1 OFFSET 1 FOR UPDATE",
+		"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM events", "SELECT id FROM events ORDER BY id LIMIT 1 OFFSET 1 FOR UPDATE",
 		"SELECT tableoid::regclass, count(*) FROM events GROUP BY 1", "SELECT count(*) FROM events, pg_class",
 		"SET extra_float_digits = 0; SELECT id FROM events ORDER BY ARRAY[amount::float8]")
 	w.same("SELECT id FROM events ORDER BY id LIMIT -1", "SELECT id FROM events ORDER BY id OFFSET -1", "SELECT nothing FROM events ORDER BY 1",

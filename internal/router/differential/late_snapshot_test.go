@@ -69,7 +69,7 @@ func TestASnapshotFromBeforeTheBlockNamedItsShard(t *testing.T) {
 	code := func(sql string) string { return reader.do(request{sql: keys.Replace(sql)}).Code }
 
 	for _, block := range []struct{ start, afterRead, code string }{
-		{begin + opener, "SELECT v FROM dials", "0A000"},
+		{"BEGIN ISOLATION LEVEL SERIALIZABLE" + opener, "SELECT v FROM dials", "0A000"},
 		{begin + "LOCK dials IN ACCESS SHARE MODE" + opener, "SELECT", ""},
 		{begin + "SHOW work_mem; SET TRANSACTION NOT DEFERRABLE" + opener, "SELECT", ""},
 		{begin + opener + "LOCK dials IN ACCESS SHARE MODE", "SELECT", ""},

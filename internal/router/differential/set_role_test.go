@@ -30,9 +30,9 @@ func TestSetRole(t *testing.T) {
 		CREATE TABLE sales (k int, id serial, total int); GRANT SELECT, INSERT, UPDATE ON sales TO clerk; GRANT SELECT ON sales TO auditor;
 		GRANT USAGE ON sales_id_seq TO clerk; INSERT INTO sales (k, total) SELECT g % 8, g FROM generate_series(1, 40) g;
 		ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY small ON sales TO clerk USING (total < 20); CREATE POLICY whole ON sales TO auditor USING (true);
-		CREATE SCHEMA clerk; GRANT USAGE ON SCHEMA clerk TO clerk; CREATE TABLE clerk.notes (n int); CREATE TABLE notes (k int, n int);
-		GRANT SELECT ON clerk.notes, notes TO clerk, auditor; INSERT INTO clerk.notes VALUES (1); INSERT INTO notes SELECT g, g FROM generate_series(1, 9) g`,
-		"sales", "notes")
+		CREATE SCHEMA clerk; GRANT USAGE ON SCHEMA clerk TO clerk; CREATE TABLE clerk.notes (k int, n int); CREATE TABLE notes (k int, n int);
+		GRANT SELECT ON clerk.notes, notes TO clerk, auditor; INSERT INTO clerk.notes VALUES (1, 1); INSERT INTO notes SELECT g, g FROM generate_series(1, 9) g`,
+		"sales", "notes", "clerk.notes")
 	pool := func(options string) twins {
 		return twins{connect(t, loggedInAs(t, s.URL(0), "pool")+options), connect(t, loggedInAs(t, s.stockURL, "pool")+options)}
 	}
@@ -96,7 +96,8 @@ func TestSetRole(t *testing.T) {
 		CREATE INDEX CONCURRENTLY ON built (id)
 		INSERT INTO built (k, name) VALUES (KA, 'c'), (KB, 'd')
 		INSERT INTO built (k, name) VALUES (KA, 'd')
-		SELECT tableowner, (SELECT count(DISTINCT id) FROM built) FROM pg_tables WHERE tablename = 'built'
+		SELECT count(DISTINCT id) FROM built
+		SELECT tableowner FROM pg_tables WHERE tablename = 'built'
 		DISCARD ALL
 		SELECT current_user
 		DROP TABLE built`))...)

@@ -61,10 +61,10 @@ func wideAsStock(t *testing.T, s servers) {
 			if sql, others := strings.CutPrefix(strings.TrimSpace(step), "O "); others {
 				other.must(sql)
 			} else {
-				w.sameInOrder(sql)
+				w.each(sql)
 			}
 		}
-		w.sameInOrder("COMMIT", "TABLE purses", "TABLE rates")
+		w.each("COMMIT", "TABLE purses", "TABLE rates")
 	}
 	w.must("SET default_transaction_isolation = 'repeatable read'")
 	w.same("SELECT k FROM purses WHERE v > (SELECT avg(v) FROM purses)", "UPDATE purses SET v = v + 1", "SELECT k FROM purses WHERE code = 3")
@@ -150,7 +150,15 @@ func wideRefusals(t *testing.T, s servers) {
 		assert.Equal(t, want, c.do(request{sql: keys.Replace(sql)}).Code, sql)
 		c.must("ROLLBACK")
 	}
+	c.must("CREATE TABLE loans (k int, purse int); SELECT zoneproof.shard_table('loans', 'k'); ALTER TABLE loans ADD FOREIGN KEY (purse) REFERENCES purses")
 	c.must(wide)
+	other.must(keys.Replace("DELETE FROM purses WHERE k = KB"))
+	assert.Equal(t, "40001", c.do(request{sql: keys.Replace("INSERT INTO loans VALUES (KA, KB)")}).Code, "its parent has gone since the snapshot")
+	c.must("ROLLBACK; " + wide)
+	other.must(keys.Replace("INSERT INTO loans VALUES (KB, KA)"))
+	assert.Equal(t, "0A000", c.do(request{sql: keys.Replace("DELETE FROM purses WHERE k = KA")}).Code, "its snapshot lacks a child")
+
+	c.must("ROLLBACK; " + wide)
 	other.must(keys.Replace("SELECT zoneproof.isolate('purses', KA, 2)"))
 	for !strings.Contains(other.must(keys.Replace("SELECT zoneproof.shard_of(KA)"))[0][0], "2") {
 		other.must("SELECT pg_sleep(0.05)")

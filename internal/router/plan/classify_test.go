@@ -94,7 +94,7 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			SET TRANSACTION SNAPSHOT 'x'
 			SET standard_conforming_strings = no
 			SET client_encoding = LATIN1
-			SELECT set_config('role', 'r', true)
+			SELECT set_config('role', 'r', true) FROM pg_class
 			SELECT set_config($1, 'c', false), 1
 			SELECT 1, set_config('a.b', 'c', $1)
 			SET seed = 0.5

@@ -32,7 +32,7 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 		co.dumped = tx.part(0)
 		return err
 	case co.modes().Isolation == repeatableRead && at.takesSnapshot() && p.Kind != plan.Maintenance && !p.BeginsDump():
-		if err := co.widenFor(p, co.wantsWide(at)); err != nil {
+		if err := co.widenFor(p, co.wantsWide(p, at)); err != nil {
 			return err
 		}
 	}

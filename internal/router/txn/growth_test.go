@@ -44,8 +44,8 @@ func onOutgrownCluster(t *testing.T) (*Coordinator, outgrown) {
 
 func TestADumpTakesNoCutThatLacksAShard(t *testing.T) {
 	co, _ := onOutgrownCluster(t)
-	require.ErrorIs(t, co.cutAllShards(&Place{Catalog: co.Catalog()}), ErrSchemaChanged)
-	require.NoError(t, co.cutAllShards(&Place{Catalog: co.Catalog()}))
+	require.ErrorIs(t, co.cutAllShards(co.Catalog()), ErrSchemaChanged)
+	require.NoError(t, co.cutAllShards(co.Catalog()))
 }
 
 func TestATakeoverFindsACommitOnAShardThatOnlyTheFirstRouterCounted(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/wire"
 )
 
@@ -75,8 +76,9 @@ func (co *Coordinator) widenFor(p *plan.Plan, wants bool) error {
 }
 
 // wantsWide reports whether a first query does. One that reads only the catalogs in a READ ONLY block is how a dump begins.
-func (s *State) wantsWide(at *Place) bool {
-	return len(at.Shards) > 1 || at.Scope == wire.NoKey && at.Footprint.Empty() && s.modes().ReadOnly == "on" && s.Tx.explicit && !s.Settings().Replica
+func (s *State) wantsWide(p *plan.Plan, at *Place) bool {
+	usesTables := at.Scope != wire.NoKey || p.HasAny(effect.Sharded, effect.NeedsHome, effect.ReadsCopies)
+	return len(at.Shards) > 1 || !usesTables && s.modes().ReadOnly == "on" && s.Tx.explicit && !s.Settings().Replica
 }
 
 // learnBreadth follows each transaction that has an opener.
