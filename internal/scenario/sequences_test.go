@@ -30,11 +30,15 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 		CREATE FUNCTION open() RETURNS refcursor LANGUAGE plpgsql AS $$
 			DECLARE c refcursor := 'opened'; BEGIN OPEN c FOR SELECT nextval('referred'); RETURN c; END$$;
 		CREATE TABLE serials (id serial); CREATE TABLE identities (id int GENERATED ALWAYS AS IDENTITY);
-		CREATE TABLE renewed (id serial); INSERT INTO renewed VALUES (0)`)
+		CREATE TABLE renewed (id serial); INSERT INTO renewed VALUES (0);
+		CREATE TABLE reserved (id serial)`)
+	const drawLogged = "INSERT INTO reserved DEFAULT VALUES RETURNING id"
+	spender := s.near(s.p, drawLogged)
 	var clients []*client
 	for i := range draws {
 		clients = append(clients, s.near(s.p, "BEGIN", "SELECT open()", fmt.Sprintf("UPDATE t SET n = 1 WHERE k = %d", i+1)))
 	}
+	spender.must("BEGIN")
 	// No WAL leaves, but A still answers probes. A cut would end the lease, and so hold back every answer.
 	senders := s.beneath(s.p).must("SELECT string_agg(pid::text, ' ') FROM pg_stat_replication")
 	signalSenders := func(signal syscall.Signal) {
@@ -50,12 +54,23 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 	for i, sql := range draws {
 		first = append(first, clients[i].send(sql))
 	}
+	// It uses up the values that are logged already, which need not wait.
+	spent := make(chan string, 1)
+	go func() {
+		last := "0"
+		for got := spender.do(drawLogged); got.err == nil; got = spender.do(drawLogged) {
+			last = got.value
+		}
+		t.Log("the last value that came without the gate:", last)
+		spent <- last
+	}()
 	s.awaitBeneath(s.p, "SELECT count(*) FROM pg_sequences WHERE schemaname = 'public' AND sequencename <> 'fetched' AND last_value IS NULL", "0")
 	time.Sleep(100 * time.Millisecond) // for answers that don't wait
 	s.CutLink(s.p.Name, s.a.Name)
 	s.CutLink(s.p.Name, s.b.Name)
 	signalSenders(syscall.SIGCONT)
 	s.failOver()
+	require.Equal(t, "t", s.near(s.a).must(drawLogged+" > "+<-spent))
 	for i, sql := range draws {
 		again := s.near(s.a, "BEGIN", "SELECT open()").must(sql)
 		if got := <-first[i]; got.err == nil {

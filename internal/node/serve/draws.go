@@ -2,7 +2,9 @@ package serve
 
 import (
 	"regexp"
+	"slices"
 
+	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/wire"
 )
@@ -20,6 +22,40 @@ type draws struct {
 	holders inert.Places
 	// visible says that the current request could show such a value.
 	visible bool
+	// statements are those that may have drawn. Past maxDrawers, no more are added.
+	statements []string
+}
+
+// Beyond these, asking PostgreSQL whether the values are logged would cost more than it can save.
+const maxDrawers, maxSources = 8, 8
+
+func (d *draws) noteDrawer(sql string) {
+	if len(d.statements) <= maxDrawers && sql != "" && !slices.Contains(d.statements, sql) {
+		d.statements = append(d.statements, sql)
+	}
+}
+
+// proveLogged spares a result the gate, if the WAL that covers all the transaction's values is durable already (rule 1).
+// PostgreSQL logs 32 at a time, so it mostly is. See journal/decisions/logged-draws.md.
+func (d *draws) proveLogged(j *job) {
+	if !d.visible || !j.showsValues || !j.wrote || !j.ok() || j.End != wire.Stay || j.needsReset || j.onReplica() || len(d.statements) > maxDrawers {
+		return
+	}
+	judge := j.server.judge.Load()
+	if !j.steadyThroughout() || judge == nil || judge.catalog != j.Catalog || j.catalog != j.Catalog {
+		return
+	}
+	sequences, whole := judge.drawing.Sources(d.statements)
+	if !whole || len(sequences) > maxSources {
+		return
+	}
+	var logged string
+	if len(sequences) > 0 {
+		logged = j.askBackend(j.key.ReadLogged(sequences))
+	}
+	if j.ok() && j.steadyThroughout() && schema.LoggedBy([]byte(logged), len(sequences), j.duty.Primary.Durable()) {
+		d.holders, d.visible = 0, false
+	}
 }
 
 // use takes a step, which may move a value between any of its places.
@@ -56,7 +92,10 @@ func (j *job) noteDraws() {
 		default:
 			places, mayDraw = j.judgeDraws(step.SQL)
 		}
-		if d.use(places, mayDraw || step.Flags&wire.Draws != 0); step.Op == wire.Bind && step.Portal == "" {
+		if mayDraw = mayDraw || step.Flags&wire.Draws != 0; mayDraw {
+			d.noteDrawer(step.SQL)
+		}
+		if d.use(places, mayDraw); step.Op == wire.Bind && step.Portal == "" {
 			bound = places
 		}
 	}

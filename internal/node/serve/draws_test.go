@@ -33,3 +33,36 @@ func TestOnlyWhatCannotDrawIsProvisionalWhateverTheRouterSays(t *testing.T) {
 		require.NotEmpty(t, x.expect(wire.Done).rows)
 	}
 }
+
+func TestAValueSkipsTheGateOnlyIfItsRecordIsDurable(t *testing.T) {
+	n := startNode(t, 4)
+	n.ddl("CREATE SEQUENCE shared", "CREATE SEQUENCE late", "CREATE TABLE plain (n int)",
+		"CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY, receipt int DEFAULT nextval('shared'))",
+		"CREATE TABLE others (id int DEFAULT nextval('shared'))", "CREATE TABLE unlisted (id int DEFAULT nextval('late'::text))")
+	n.awaitJudge()
+	insert := func(table string) []wire.Step {
+		return flagged(wire.Draws, write("INSERT INTO "+table+" DEFAULT VALUES RETURNING *"))
+	}
+	waits := func(table string) {
+		x := n.begin(block).send(wire.Stay, insert(table))
+		requireSilence(t, x.inbox)
+		n.seat.openGate()
+		x.expect(wire.Done)
+		x.do(wire.Rollback)
+		n.seat.shutGate()
+	}
+	n.must(insert("unlisted"))
+	n.awaitSteady()
+	n.seat.shutGate()
+	waits("orders") // its first values are logged only now
+	x := n.begin(block)
+	require.Len(t, x.do(wire.Stay, insert("plain")).rows, 1)
+	for range 32 {
+		require.Len(t, x.do(wire.Stay, insert("orders")).rows, 1)
+	}
+	// Another transaction logs the next values of one sequence, and shows none.
+	n.begin(block).do(wire.Stay, flagged(wire.Draws, write("INSERT INTO others DEFAULT VALUES")))
+	waits("others")
+	waits("orders") // for its identity
+	waits("unlisted")
+}

@@ -152,7 +152,7 @@ func (j *job) explain(e *pgproto3.ErrorResponse, label backend.Label) *pgproto3.
 	case guardPart, watchPart:
 		j.output = j.output[:j.settled]
 		schema.Redact(e)
-	case ownPart, checkPart, readPart, levelPart, sourcePart:
+	case ownPart, checkPart, readPart, levelPart, valuePart:
 		schema.Redact(e)
 	default:
 		schema.Explain(j.server.config.Shard, e)

@@ -49,6 +49,19 @@ func (j *job) exchange(sync backend.Label) {
 	}
 }
 
+// askBackend returns the one value of a call of the node's own, which has an exchange to itself.
+func (j *job) askBackend(call schema.Call) string {
+	j.value = ""
+	if j.backend.Pending() { // the steps keep their own Sync
+		j.exchange(stepPart)
+	}
+	if j.ok() {
+		j.queueOwn(valuePart, j.backend.OwnPortal(), call)
+		j.exchange(ownPart)
+	}
+	return j.value
+}
+
 func (j *job) take(message backend.Message) {
 	kind, label := message.Type(), message.Label
 	switch {
@@ -80,8 +93,8 @@ func (j *job) take(message backend.Message) {
 		j.takeCheck(message.Body()[firstValue:])
 	case label == levelPart && kind == 'D':
 		j.leveling.take(message.Body()[firstValue:])
-	case label == sourcePart && kind == 'D':
-		j.sources = string(message.Body()[firstValue:])
+	case label == valuePart && kind == 'D':
+		j.value = string(message.Body()[firstValue:])
 	case label == endPart && kind == 'C' && bytes.HasPrefix(message.Body(), []byte("ROLLBACK")):
 		j.mayEnd = false
 		j.fail(failedTransactionError)
@@ -156,7 +169,7 @@ func (j *job) takeNotice(message backend.Message) {
 	}
 	j.awaitsEntries = j.awaitsEntries || message.Label == guardPart && notice.Code == schema.WillAwaitEntries
 	switch message.Label {
-	case ownPart, checkPart, readPart, guardPart, watchPart, levelPart, sourcePart, beginPart, afterPart:
+	case ownPart, checkPart, readPart, guardPart, watchPart, levelPart, valuePart, beginPart, afterPart:
 		return
 	}
 	switch {

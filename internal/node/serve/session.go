@@ -22,7 +22,7 @@ const (
 	guardPart                        // the node's, and its error replaces the result of a guardedPart
 	watchPart                        // the same, but it may not be the last guard. Its value is for the watch
 	levelPart                        // the node's, and its value is a sequence's level
-	sourcePart                       // the node's, and its value leads to what a scrub must read
+	valuePart                        // the node's, and its value is for askBackend
 	beginPart                        // BEGIN
 	quietPart                        // preparing a client's statement, which shows only notices
 	owedPart                         // follows the steps that no cancel may interrupt

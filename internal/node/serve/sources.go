@@ -17,7 +17,7 @@ type sourceLister func(context.Context, *pgconn.PgConn, string) ([]schema.Source
 
 // vetScans comes before the end of a transaction that has run DDL.
 func (j *job) vetScans() {
-	if scans := j.askForSources(schema.ListScans(j.backend.PID())); scans != "" {
+	if scans := j.askBackend(schema.ListScans(j.backend.PID())); scans != "" {
 		j.vetSources(schema.ScannedSources, scans)
 	}
 }
@@ -36,25 +36,13 @@ func (j *job) vetMaintenance(sql string) {
 		}
 		switch {
 		case names != nil:
-			j.vetSources(schema.NamedSources, j.askForSources(schema.ResolveNames(names)))
+			j.vetSources(schema.NamedSources, j.askBackend(schema.ResolveNames(names)))
 		case reindex.GetKind() == pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
 			j.vetSources(schema.SourcesIn, reindex.GetName())
 		case builds || reindex != nil:
 			j.vetSources(schema.SourcesIn, "")
 		}
 	}
-}
-
-func (j *job) askForSources(call schema.Call) string {
-	j.sources = ""
-	if j.backend.Pending() { // the steps keep their own Sync
-		j.exchange(stepPart)
-	}
-	if j.ok() {
-		j.queueOwn(sourcePart, "", call)
-		j.exchange(ownPart)
-	}
-	return j.sources
 }
 
 func (j *job) vetSources(list sourceLister, of string) {

@@ -73,6 +73,7 @@ func TestOnlyWhatCanShowADrawWaitsForIt(t *testing.T) {
 		"a setting":    {write("UPDATE t SET n = length(set_config('a.b', lastval()::text, true))"), query("SELECT current_setting('a.b')")},
 		"a portal":     {[]wire.Step{{Op: wire.Bind, Portal: "p", SQL: "SELECT id FROM orders", Values: make([]byte, 6)}}, []wire.Step{{Op: wire.Execute, Portal: "p"}}},
 	} {
+		n.must(query("SELECT setval('orders_id_seq', nextval('orders_id_seq'))")) // so the next value is not yet logged
 		n.seat.shutGate()
 		x := n.begin(block)
 		x.do(wire.Stay, order())

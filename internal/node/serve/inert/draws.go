@@ -19,6 +19,7 @@ var lacksSelect = regexp.MustCompile(`(?i)^\s*(table|values)\b`)
 type Drawing struct {
 	// Sequences says that there is one, and Unbidden that a write may draw even if it asks for no default.
 	Sequences, Unbidden bool
+	sources             sources
 }
 
 // LoadDrawing reads the schema, on one of the node's own connections.
@@ -27,7 +28,8 @@ func LoadDrawing(ctx context.Context, conn *pgconn.PgConn) (Drawing, error) {
 	if result.Err != nil {
 		return Drawing{}, fmt.Errorf("look for ways to draw from a sequence: %w", result.Err)
 	}
-	return Drawing{Sequences: string(result.Rows[0][0]) == "t", Unbidden: string(result.Rows[0][1]) == "t"}, nil
+	sources, err := loadSources(ctx, conn)
+	return Drawing{Sequences: string(result.Rows[0][0]) == "t", Unbidden: string(result.Rows[0][1]) == "t", sources: sources}, err
 }
 
 // MayDraw is false only of a statement that is sure to take no value from a sequence.
