@@ -46,6 +46,7 @@ var (
 	p99AtPeak       = &row{name: "  with a p99 of, ms"}
 	hotRows         = map[onsale.Style]*row{
 		onsale.Interactive:  {name: "hot row/s, interactive", target: target{atLeast, 2, true}},
+		onsale.ORM:          {name: "hot row/s, as an ORM", target: target{atLeast, 2, true}},
 		onsale.Pipelined:    {name: "hot row/s, pipelined", target: target{atLeast, 20, true}},
 		onsale.OneStatement: {name: "hot row/s, one statement", target: target{atLeast, 20, true}},
 	}

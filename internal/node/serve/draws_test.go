@@ -41,7 +41,7 @@ func TestAValueSkipsTheGateOnlyIfItsRecordIsDurable(t *testing.T) {
 		"CREATE TABLE others (id int DEFAULT nextval('shared'))", "CREATE TABLE unlisted (id int DEFAULT nextval('late'::text))")
 	n.awaitJudge()
 	insert := func(table string) []wire.Step {
-		return flagged(wire.Draws, write("INSERT INTO "+table+" DEFAULT VALUES RETURNING *"))
+		return flagged(wire.Draws, write("INSERT INTO "+table+" DEFAULT VALUES RETURNING "+table+".*"))
 	}
 	waits := func(table string) {
 		x := n.begin(block).send(wire.Stay, insert(table))

@@ -48,5 +48,6 @@ func (d Drawing) Sources(statements []string) (sequences []uint32, whole bool) {
 		}
 	}
 	slices.Sort(sequences)
-	return slices.Compact(sequences), d.sources != nil && !slices.Contains(sequences, unlisted)
+	sequences = slices.Compact(sequences)
+	return sequences, d.sources != nil && !slices.Contains(sequences, unlisted)
 }
