@@ -59,4 +59,11 @@ func CutAtMove(lines []byte) (before, rest []byte) {
 }
 
 // LastLine returns that of one or more whole lines.
-func LastLine(lines []byte) Line { return lines[bytes.LastIndexByte(lines[:len(lines)-1], '\n')+1:] }
+func LastLine(lines []byte) Line {
+	const stride = 1 << 10 // only a search forwards takes many bytes at a time
+	end := len(lines) - 1
+	for end > stride && bytes.IndexByte(lines[end-stride:end], '\n') < 0 {
+		end -= stride
+	}
+	return lines[bytes.LastIndexByte(lines[:end], '\n')+1:]
+}
