@@ -162,6 +162,9 @@ func (a *Advisor) ShortOfCores() bool {
 	return 4*(own.machine-a.fitness.Flush) > own.total() || a.verdict.swamped > 0 || a.fitness.Usual.withheld() > deprivedBy
 }
 
+// Hears says that a peer is alive.
+func (a *Advisor) Hears(peer Seat) bool { return a.election.Peer(peer).Alive }
+
 // IsSlow says that a peer has found itself slow.
 func (a *Advisor) IsSlow(peer Seat) bool { return a.fitnessOf(peer).Slow }
 

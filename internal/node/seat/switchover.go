@@ -102,6 +102,9 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 		return err
 	}
 	defer resume()
+	if err := s.requireAlive(plan.successor); err != nil {
+		return err
+	}
 	s.step(func(m *election.Machine) { m.Advisor().Chose(plan.successor, plan.asked) })
 	s.giveWayHeld(p, handoverError{plan.successor, prepared, handoverPatience})
 	return nil

@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,14 +34,16 @@ func (s *Seat) considerYielding() {
 		p.giveWay(handover)
 		return
 	}
-	p.yielding.Do(func() {
-		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Advisor().Delays(s.names))
-		if s.machine.Advisor().ShortOfCores() && p.handover.TryLock() { // or else a planned failover is draining in vain
-			go s.yieldDrained(p, handover)
-		} else {
-			p.giveWay(handover)
-		}
-	})
+	if p.yielding {
+		return
+	}
+	p.yielding = true
+	s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Advisor().Delays(s.names))
+	if s.machine.Advisor().ShortOfCores() && p.handover.TryLock() { // or else a planned failover is draining in vain
+		go s.yieldDrained(p, handover)
+	} else {
+		p.giveWay(handover)
+	}
 }
 
 // yieldDrained spares clients their errors if the open transactions end in time, and ends them otherwise. Either way PostgreSQL is then
@@ -48,6 +51,7 @@ func (s *Seat) considerYielding() {
 func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 	defer p.handover.Unlock()
 	p.gate.Hurry(true)
+	defer p.gate.Hurry(false)
 	go func() { _ = p.server.CancelVacuums(p.serving) }() // one that goes on costs only that rewind
 	impatience := time.AfterFunc(yieldPatience, s.routers.AbortAll)
 	resume, err := within(stillPatience, s.routers.Drain)(p.serving)
@@ -55,7 +59,22 @@ func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 		defer resume()
 		handover.still = true
 	}
+	if err := s.requireAlive(handover.successor); err != nil {
+		s.log.Info("the lead stays for now", "err", err)
+		s.change(func() { p.yielding = false })
+		return
+	}
 	s.giveWayHeld(p, handover)
+}
+
+// requireAlive follows a drain, during which the successor's zone may have been lost.
+func (s *Seat) requireAlive(successor election.Seat) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.machine.Advisor().Hears(successor) {
+		return fmt.Errorf("%s has gone silent", s.names[successor])
+	}
+	return nil
 }
 
 // considerServing lets clients at doubted data once no replica is likely to take over. One
