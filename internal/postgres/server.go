@@ -171,6 +171,9 @@ func (s *Server) Kill() {
 	<-s.done
 }
 
+// Freeze stops every process of this run, until they are thawed or killed.
+func (s *Server) Freeze() (thaw func()) { return s.process.Freeze() }
+
 // Checkpoint runs a checkpoint, or on a standby a restartpoint.
 func (s *Server) Checkpoint(ctx context.Context) error {
 	return execute(ctx, s.instance.Dial, Database, "CHECKPOINT")

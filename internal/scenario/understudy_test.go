@@ -4,11 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/stop"
 )
 
 // holdStart keeps a seat's next PostgreSQL from accepting connections, as a starved machine or a long replay does. It
@@ -68,4 +73,29 @@ func TestASeatAcknowledgesANewEpochBeforeItsPostgresHasStarted(t *testing.T) {
 			require.Zero(t, logged(copying)+logged(rewinding)+logged(crashed))
 		})
 	}
+}
+
+// The node knows only of the WAL that has been sent. Here the walsenders stand still, as they do on a starved machine.
+func TestAHandoverWaitsForWALThatNoWalsenderHasSeen(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	logged, superuser := s.watchLogs(s.p), s.beneath(s.p)
+	senders := strings.Fields(superuser.must("SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE backend_type = 'walsender' AND datname IS NULL"))
+	reached := s.StopAt(stop.BeforeHandover)
+	var switching errgroup.Group
+	switching.Go(func() error {
+		_, err := s.operator().Switchover(t.Context(), 0, s.a.Zone)
+		return err
+	})
+	release := reached()
+	for _, sender := range senders {
+		pid, err := strconv.Atoi(sender)
+		require.NoError(t, err)
+		s.Signal(pid, syscall.SIGSTOP)
+	}
+	superuser.must("SELECT pg_logical_emit_message(false, '', 'unsent', true)")
+	release()
+	require.NoError(t, switching.Wait())
+	require.Equal(t, s.a.Name, s.PrimaryAfter(0, s.p.Epoch).Name)
+	s.requireRecovery()
+	require.Zero(t, logged(rewinding)+logged(copying))
 }

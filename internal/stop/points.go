@@ -28,6 +28,8 @@ const (
 	BeforeReply Point = "before-reply"
 	// BeforePreparing is when a node is about to prepare its part of a step or a join.
 	BeforePreparing Point = "before-preparing"
+	// BeforeHandover is when a primary has stopped serving, and its PostgreSQL still runs.
+	BeforeHandover Point = "before-handover"
 	// AfterTransfer is when a seat has added a peer's WAL to its log, and has not read its position.
 	AfterTransfer Point = "after-transfer"
 	// BeforeBarrier is when a round of the gate has begun, and has flushed nothing.

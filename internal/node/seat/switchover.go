@@ -9,6 +9,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wire"
 )
 
@@ -186,6 +187,7 @@ func (s *Seat) requireReplicas(plan plan) error {
 // until the successor has all the WAL: it could not win against a longer log.
 func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError) error {
 	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[handover.successor])
+	stop.At(stop.BeforeHandover)
 	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, handover.successor) }) }
 	defer resign()
 	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handover.patience)
@@ -197,45 +199,17 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 		fed()
 		resign()
 	}()
-	if handover.still && s.awaitWhileStill(feeding, p, handover.successor) {
+	if handover.still && s.halt(feeding, p, handover.successor, s.awaitWhileStill) {
 		resign()
 		s.runner.Kill()
 		return nil
 	}
 	go func() {
-		if chans.Sleep(feeding, allowance) && s.awaitSuccessor(feeding, p, handover.successor) {
+		if chans.Sleep(feeding, allowance) && s.halt(feeding, p, handover.successor, s.awaitSuccessor) {
 			s.log.Info("not waiting for the last checkpoint")
 			kill()
 			resign()
 		}
 	}()
 	return s.runner.Stop(stopping)
-}
-
-// awaitSuccessor reports whether it came to hold all of this seat's WAL before ctx ended.
-func (s *Seat) awaitSuccessor(ctx context.Context, p *primary, successor election.Seat) bool {
-	for !s.hasAllWAL(p, successor) {
-		if !chans.Sleep(ctx, time.Millisecond) {
-			return false
-		}
-	}
-	return true
-}
-
-// awaitWhileStill is awaitSuccessor, but gives up if the WAL keeps growing beyond the allowance. A
-// successor that is only far or busy gains nothing by a shutdown, whose records it would need too.
-func (s *Seat) awaitWhileStill(ctx context.Context, p *primary, successor election.Seat) bool {
-	began := time.Now()
-	for end := s.Report().Position; !s.hasAllWAL(p, successor); {
-		last := end
-		if end = s.Report().Position; end != last && time.Since(began) > allowance || !chans.Sleep(ctx, time.Millisecond) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *Seat) hasAllWAL(p *primary, peer election.Seat) bool {
-	f := p.feeds[peer].Load()
-	return f != nil && f.flushed.Load() >= uint64(s.Report().Position.LSN)
 }

@@ -12,7 +12,7 @@ import (
 // One that is only short of CPU first gives open transactions as long to end.
 const yieldPatience = 300 * time.Millisecond
 
-// stillPatience is how long that one tries to bring PostgreSQL to rest.
+// stillPatience is how long that one tries to bring PostgreSQL to rest, and then to give the last of its WAL.
 const stillPatience = time.Second
 
 // takeoverPatience is how long a replica gets to take over from a leader whose data is damaged or doubted.
@@ -57,7 +57,7 @@ func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 	resume, err := within(stillPatience, s.routers.Drain)(p.serving)
 	if impatience.Stop(); err == nil {
 		defer resume()
-		handover.still = true
+		handover.still, handover.patience = true, stillPatience
 	}
 	if err := s.requireAlive(handover.successor); err != nil {
 		s.log.Info("the lead stays for now", "err", err)
