@@ -22,3 +22,4 @@ BEGIN
     PERFORM zoneproof.refuse(format('the materialized view %s lives on shard 0', relation::regclass), 'Make it WITH NO DATA.')
     FROM pg_class WHERE oid = relation AND relispopulated AND zoneproof.this_shard() <> 0;
 END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.verify_materialized FROM PUBLIC;
