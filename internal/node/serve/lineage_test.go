@@ -12,7 +12,7 @@ import (
 
 func TestABackendOutlivesDDLThatOnlyChangesTables(t *testing.T) {
 	n := startNode(t, 4)
-	// DDL spends one backend, and the node may open others. Three of four must still have one in common.
+	// DDL may spend one backend, and the node may open others. Three of four must still have one in common.
 	backends := func() (pids []string) {
 		for range 3 {
 			open := n.begin(block)
@@ -36,6 +36,32 @@ func TestABackendOutlivesDDLThatOnlyChangesTables(t *testing.T) {
 	} {
 		require.Empty(t, outliving(ddl), ddl)
 	}
+}
+
+func TestOnlyPlainDDLLeavesItsBackendToOthers(t *testing.T) {
+	n := startNode(t, 4)
+	survives := func(ddl string) bool {
+		open := n.begin(block)
+		pid := open.do(wire.Stay, query("SELECT zoneproof.backend_pid()")).rows[0]
+		open.do(wire.Stay, flagged(wire.DDL, query(ddl)))
+		open.do(wire.Rollback)
+		next := n.begin(block)
+		defer next.do(wire.Commit)
+		return next.do(wire.Stay, query("SELECT zoneproof.backend_pid()")).rows[0] == pid
+	}
+	n.ddl("CREATE TABLE setting (a text CHECK (set_config('app.note', a, false) <> ''))")
+	for _, ddl := range []string{"CREATE TABLE fresh (id serial, at timestamptz DEFAULT now())", "CREATE INDEX ON t (n)", "TRUNCATE t"} {
+		require.True(t, survives(ddl), ddl)
+	}
+	for _, ddl := range []string{
+		"CREATE TABLE fresh (a text DEFAULT set_config('app.note', 'behind', false))",
+		"ALTER TABLE setting ALTER a TYPE varchar(9)",
+		"CREATE FUNCTION f() RETURNS int LANGUAGE sql SET app.note = 'behind' RETURN 1",
+	} {
+		require.False(t, survives(ddl), ddl)
+	}
+	n.ddl("CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1")
+	require.False(t, survives("TRUNCATE t"), "which could fire a trigger")
 }
 
 func TestLagHoldsBackWritesAndNotReads(t *testing.T) {

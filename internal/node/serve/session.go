@@ -135,8 +135,8 @@ func (st *stream) returnBackend() {
 	if b == nil {
 		return
 	}
-	// No reset undoes all that dynamic SQL can do, or removes a custom setting, which even failed DDL can make.
-	spent := st.retire || st.dynamic || st.changedDDL || st.mayDefine > 0
+	// No reset undoes all that dynamic SQL can do, or removes a custom setting.
+	spent := st.retire || st.dynamic || st.mayDefine > 0
 	if !spent && !b.Pending() && (st.clean && !st.needsScrub() || st.cleanUp()) {
 		b.Settings = st.settingsID
 		st.server.pool.Put(b)

@@ -63,16 +63,16 @@ WITH RECURSIVE functions AS (
     UNION
     SELECT 'relation', relname FROM pg_class
     WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (relkind IN ('v', 'f') OR relrowsecurity)
-        OR relkind = 'v' AND relname ~ '^pg_stat' -- which call wrappers
+        OR relkind = 'v' AND starts_with(relname, 'pg_stat') -- which call wrappers
     UNION
     SELECT 'numbered', relname FROM pg_class JOIN stored ON relation = oid WHERE draws AND relnamespace <> 'zoneproof'::regnamespace
     UNION
     -- These may read text as a time, or tell one.
     SELECT 'clock', typname FROM pg_type WHERE oid >= 16384 AND typtype IN ('d', 'r', 'm')
     UNION
-    SELECT 'clock', proname FROM pg_proc WHERE provolatile = 's' AND proname ~ '^pg_|populate_record|_(in|recv)$'
+    SELECT 'clock', proname FROM pg_proc WHERE provolatile = 's' AND proname LIKE ANY ('{pg\\_%,%populate\\_record%,%\\_in,%\\_recv}')
     UNION
-    SELECT 'clock', relname FROM pg_class WHERE relkind = 'v' AND relname ~ '^pg_'
+    SELECT 'clock', relname FROM pg_class WHERE relkind = 'v' AND starts_with(relname, 'pg_')
     UNION
     -- An operator may stand for such a function, as hstore's #= does.
     SELECT 'clock operator', oprname FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode
