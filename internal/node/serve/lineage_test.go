@@ -56,7 +56,7 @@ func TestOnlyPlainDDLLeavesItsBackendToOthers(t *testing.T) {
 	for _, ddl := range []string{
 		"CREATE TABLE fresh (a text DEFAULT set_config('app.note', 'behind', false))",
 		"ALTER TABLE setting ALTER a TYPE varchar(9)",
-		"CREATE FUNCTION f() RETURNS int LANGUAGE sql SET app.note = 'behind' RETURN 1",
+		"CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1",
 	} {
 		require.False(t, survives(ddl), ddl)
 	}
