@@ -28,7 +28,7 @@ It gets the whole catalog if roles have changed, or a fact about the whole datab
 | Check once, at the commit | A later statement of the transaction must already be guarded and routed, and a refusal belongs to its own statement |
 | Store each relation's description | It would go stale after a superuser's DDL, and each shard would have to build it under the locks. A whole reading stays the truth, and release 0.2.0 asks for nothing else |
 | Keep the large views, and filter them | Planning the catalog's alone took 50 ms |
-| Keep the backend after DDL | It would save about 30 ms a transaction. But DDL may run code that leaves a custom setting, which no reset removes. Not built |
+| Keep the backend after DDL | DDL may run code that leaves a custom setting, which no reset removes. Built later for DDL that can't: [see below](#keeping-the-backend) |
 
 **What still grows.** The fingerprint and the outline each scan `pg_class`, and routers compare the shards' indexes: together about 20 ms at 2,000 tables. A statement that touches everything takes 5 s there, and a whole reading 2 s.
 Each node also reads the schema for its quick paths, outside any lock, which took 0.3 s. So on a large schema it rests between those readings, unless clients need one.
@@ -44,3 +44,25 @@ So on a small schema a primary finishes its reading before it acknowledges the D
 
 **Tests.** `FuzzDDLThatChecksWhatItTouches` runs random DDL, with savepoints. After each statement it checks everything, and requires that nothing changes, and that the changes add up to the whole catalog.
 `TestDDLTouchesOnlyItsNeighbours` shows that little is touched. About 3,000 such statements were also run once against the earlier SQL, and gave the same refusals, catalogs, triggers and definitions.
+
+## Keeping the backend
+
+**Problem.** One `CREATE TABLE` still took 150 ms on an idle cluster of one shard, so installers took minutes. A backend's first DDL took 130 ms, and its later ones 20. The commit took 67, mostly the node's reading of the schema.
+
+**Change.** A backend is reset, and not ended, if its DDL can have left nothing. The database must have no function of a user's, the statement must be about a table, an index or a sequence, and it must name
+no function with effects, and no table whose stored expressions call one. That is the test by words that [tame writes](tame.md) pass. The node's reading also lost 11 ms, which it spent on regular expressions over all built-in functions, and on the trees of our own views.
+
+Medians in ms, in three alternating runs on 8 cores of a busy machine, with zones 1 ms apart:
+
+| One shard | Before | After |
+|---|---|---|
+| `CREATE TABLE` | 183, 161, 150 | 74, 70, 72 |
+| `ADD COLUMN` | 192, 147, 156 | 67, 66, 68 |
+| `CREATE INDEX` | 179, 139, 150 | 70, 62, 65 |
+| `TRUNCATE` | 166, 136, 152 | 78, 66, 63 |
+
+**Missed.** The aim was 30 ms. The statement itself takes about 20 in a warm backend, of which `end_ddl` has 9. The commit takes about 40, since it waits for the node's reading: 12 for the names that have effects, 4 for global indexes, and 3 for the routers' catalog.
+Once a database has a function, all DDL replaces every backend, and gains only the 11 ms. Two steps were not built:
+
+- A plain statement can add no name with effects, so the node could amend its last reading, and make the next one after the acknowledgement.
+- `TRUNCATE` could leave the catalog's version alone. But the read cache's map of files, dumps and the change stream's definitions all go by that version.
