@@ -30,7 +30,7 @@ failovers, and replaces the seats of lost machines. Serving, failover and restar
 	flags := cmd.Flags()
 	flags.DurationVar(&options.Drills, "drills", 0, "time between planned failovers; 0 turns them off (default: 12h divided by the number of shards)")
 	flags.DurationVar(&options.Pace.After, "replace-after", 10*time.Minute, "how long a machine must be silent before its seats are replaced; 0 is never")
-	flags.IntVar(&options.Pace.Moves, "moves", 2, "most seats that are being replaced at once")
+	flags.IntVar(&options.Pace.Moves, "moves", 0, "most seats that move at once (default: 2, or for a lost machine's as many as its zone has machines)")
 	flags.StringSliceVar(&options.Metadata, "etcd", nil, "etcd's client `addresses` (default: the topology's)")
 	var makers []func() control.Extension
 	for _, extension := range extensions {
@@ -38,7 +38,7 @@ failovers, and replaces the seats of lost machines. Serving, failover and restar
 	}
 	cmd.AddCommand(controlStatusCommand(), controlShardCommand())
 	return asProcess(cmd, config.Control, func(p *config.Process) error {
-		if options.Drills < 0 || options.Pace.After < 0 || options.Pace.Moves < 1 {
+		if options.Drills < 0 || options.Pace.After < 0 || (flags.Changed("moves") && options.Pace.Moves < 1) {
 			return errors.New("--drills and --replace-after cannot be negative, and --moves is at least 1")
 		}
 		if t, _ := p.Topology.Current(); !flags.Changed("drills") {

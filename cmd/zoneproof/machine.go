@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -23,20 +25,22 @@ import (
 func machineCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "machine",
-		Short:   "Add a machine to a running cluster, or retire one",
+		Short:   "Add a machine to a running cluster, spread seats over its machines, or retire one",
 		Example: "  zoneproof machine retire --config cluster/operator 10.0.1.1",
 		Args:    cobra.NoArgs,
 		RunE:    showHelp,
 	}
-	cmd.AddCommand(machineAddCommand(), machineRetireCommand())
+	cmd.AddCommand(machineAddCommand(), machineSpreadCommand(), machineRetireCommand())
 	return cmd
 }
 
 func machineAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add HOST",
-		Short: "List a machine as a spare, and write its folder",
-		Long: `List a machine as a spare, and write the folder that its host starts from.
+		Short: "List a machine, and write its folder",
+		Long: `List a machine, and write the folder that its host starts from. It is a spare until a machine
+is lost or retired, a shard is added, or seats are spread. It may also run a router, and take
+over its zone's control plane and member of etcd.
 
 For a machine that is listed already, such as one that was reinstalled, the folder also has fresh
 credentials and an empty disk for each of its nodes and routers, and for its control plane and etcd.`,
@@ -49,11 +53,21 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 	zoneName := flags.String("zone", "", "the machine's zone (required)")
 	room := flags.Int("room", 0, "most seats that it may come to hold (required)")
 	port := flags.Uint16("port", 7399, "its host's port; its nodes take the next ones")
+	router := flags.Bool("router", false, "run a router there; doors find it by themselves")
+	routerPort := flags.Uint16("router-port", 6432, "that router's port")
+	control := flags.Bool("control", false, "run its zone's control plane and etcd there, in place of the old ones")
+	controlPort := flags.Uint16("control-port", 7300, "that control plane's port; etcd takes the next two")
 	requireFlags(cmd, "dir", "zone", "room")
 	return asOperator(cmd, func(client *api.Client, args []string) error {
-		if *port == 0 {
+		switch _, err := os.Lstat(*dir); {
+		case *port == 0:
 			return errors.New("--port is 0: name the port that the machine's host will listen on")
+		case *routerPort == 0 || *controlPort == 0 || *controlPort > math.MaxUint16-2:
+			return errors.New("--router-port must be 1 to 65535, and --control-port 1 to 65533")
+		case err == nil && (*router || *control):
+			return fmt.Errorf("%s exists already: name a new folder", *dir)
 		}
+		at := func(port uint16) string { return net.JoinHostPort(args[0], strconv.Itoa(int(port))) }
 		authority, err := loadAuthority(client)
 		if err != nil {
 			return err
@@ -62,7 +76,7 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 		if err != nil {
 			return err
 		}
-		added := topology.Machine{Name: provision.MachineName(args[0]), Address: net.JoinHostPort(args[0], strconv.Itoa(int(*port))), Seats: *room}
+		added := topology.Machine{Name: provision.MachineName(args[0]), Address: at(*port), Seats: *room}
 		if added.Zone, err = status.Topology.ZoneNamed(*zoneName); err != nil {
 			return err
 		}
@@ -71,11 +85,21 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 			return err
 		}
 		t, err := client.Change(cmd.Context(), api.AddMachineCommand, added)
+		if err == nil && *router {
+			t, err = client.Change(cmd.Context(), api.AddRouterCommand, topology.Router{Zone: added.Zone, Address: at(*routerPort), Machine: added.Name})
+		}
+		placed := topology.Control{Zone: added.Zone, Address: at(*controlPort), Metadata: at(*controlPort + 1)}
+		if err == nil && *control {
+			t, err = client.Change(cmd.Context(), api.PlaceControlCommand, placed)
+		}
 		if err != nil {
 			return err
 		}
 		if err = provision.WriteMachine(*dir, t, added.Name, authority); err == nil && backups != nil {
 			err = backups.Write(provision.BackupsOf(*dir))
+		}
+		if err == nil && *control { // and the operator must find it when it is the active one
+			err = errors.Join(provision.JoinEtcd(*dir, t, slices.Index(t.Controls, placed)), t.Write(filepath.Join(cmd.Flag("config").Value.String(), topology.File)))
 		}
 		if err != nil {
 			return err
@@ -120,21 +144,60 @@ func authorityFlag(cmd *cobra.Command) func(*api.Client) (*creds.Identity, error
 	}
 }
 
+// spareRoomFlag adds --use-spare-room to a command, and returns what refuses a change that would need it.
+func spareRoomFlag(cmd *cobra.Command) func(*api.Status, *topology.Topology) error {
+	accepted := cmd.Flags().Bool("use-spare-room", false, "go on even if a zone then has no room for the seats of a machine that it loses")
+	return func(status *api.Status, changed *topology.Topology) error {
+		if err := status.KeepsSpareRoom(changed); err != nil && !*accepted {
+			return fmt.Errorf("%w: first run zoneproof machine add, or accept that with --use-spare-room", err)
+		}
+		return nil
+	}
+}
+
+func machineSpreadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "spread",
+		Short: "Even out each zone's seats over its machines, in proportion to their room",
+		Long: `Even out each zone's seats over its machines, spares included, in proportion to their room.
+The command returns at once, and "zoneproof control status" shows the moves.`,
+		Example: "  zoneproof machine spread --config cluster/operator",
+		Args:    cobra.NoArgs,
+	}
+	stop := cmd.Flags().Bool("stop", false, "begin no more moves")
+	return asOperator(cmd, func(client *api.Client, _ []string) error {
+		_, err := client.Change(cmd.Context(), api.SpreadCommand, !*stop)
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), terse.Choose(*stop, "No more seats will be spread.", "Seats are being spread."))
+		}
+		return err
+	})
+}
+
 func machineRetireCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire HOST",
 		Short: "Move a machine's seats to others in its zone, and then forget it",
 		Long: `Move a machine's seats to others in its zone, whether it is alive or not, and then forget it.
-
-The command returns at once, and "zoneproof control status" shows the moves. A machine that runs a
-router stays listed for that.`,
+Its router stops too, once its zone has another. The command returns at once, and
+"zoneproof control status" shows the moves.`,
 		Example: "  zoneproof machine retire --config cluster/operator 10.0.1.1",
 		Args:    oneArgument("the machine's address"),
 	}
+	guardRoom := spareRoomFlag(cmd)
 	return asOperator(cmd, func(client *api.Client, args []string) error {
-		name := provision.MachineName(args[0])
-		_, err := client.Change(cmd.Context(), api.RetireMachineCommand, name)
-		if err == nil {
+		status, err := client.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		name, changed := provision.MachineName(args[0]), status.Topology.Next()
+		if m := changed.Machine(name); m != nil && status.Answering[name] { // a lost machine is what the spare room is for
+			m.Retiring = true
+		}
+		if err := guardRoom(status, changed); err != nil {
+			return err
+		}
+		if _, err = client.Change(cmd.Context(), api.RetireMachineCommand, name); err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is retiring\n", name)
 		}
 		return err

@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/collation"
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/decide"
 	"zoneproof/internal/creds"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/provision"
@@ -77,7 +78,7 @@ func shardAddCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	routerFlag(cmd, &router)
-	loadAuthority, maxHold := authorityFlag(cmd), joinHoldFlag(cmd)
+	loadAuthority, maxHold, guardRoom := authorityFlag(cmd), joinHoldFlag(cmd), spareRoomFlag(cmd)
 	return asOperator(cmd, func(client *api.Client, _ []string) error {
 		ctx := cmd.Context()
 		authority, err := loadAuthority(client)
@@ -94,6 +95,9 @@ func shardAddCommand() *cobra.Command {
 		}
 		interrupted, t := joined < len(status.Topology.Shards), status.Topology.Next()
 		if !interrupted {
+			if err := guardRoom(status, withShard(status)); err != nil {
+				return err
+			}
 			t.AddShard([topology.Zones]topology.Seat{})
 		}
 		request, err := requestShard(t, order, authority)
@@ -108,6 +112,15 @@ func shardAddCommand() *cobra.Command {
 		cmd.PrintErrf("Shard %d is starting. If this command fails now, run it again.\n", joined)
 		return reportJoin(cmd, joined, router.Join(ctx, joined, *maxHold))
 	})
+}
+
+// withShard is the topology as the control plane would place one more shard. If it could not, it says why itself.
+func withShard(status *api.Status) *topology.Topology {
+	world, next := decide.World{Hosts: status.Answering}, status.Topology.Next()
+	if world.AddShard(next) != nil {
+		return status.Topology
+	}
+	return next
 }
 
 // requestShard signs for the last shard's nodes, wherever they will run.

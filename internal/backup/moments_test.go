@@ -258,5 +258,5 @@ func TestAShardThatWasNeverFoundedBlocksNoRestore(t *testing.T) {
 		return err == nil && (len(head.Added) > 0 || head.Through.After(listed.Add(15*time.Second)))
 	}, 2*controltest.Patience, 100*time.Millisecond)
 	require.NoError(t, planNewest(t, to))
-	require.Contains(t, site.Operator("control", "shard", "add", "--authority", filepath.Join(site.Dir, provision.AuthorityDir), "--url", site.URLs[0], "--max-hold", "5s"), "Shard 2 has joined")
+	require.Contains(t, site.Operator("control", "shard", "add", "--use-spare-room", "--authority", filepath.Join(site.Dir, provision.AuthorityDir), "--url", site.URLs[0], "--max-hold", "5s"), "Shard 2 has joined")
 }

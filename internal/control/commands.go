@@ -18,6 +18,9 @@ func ownCommands() map[string]Command {
 		api.PauseCommand:         editing(pause),
 		api.DrainCommand:         editing(drain),
 		api.AddMachineCommand:    editing(addMachine),
+		api.AddRouterCommand:     editing(addRouter),
+		api.PlaceControlCommand:  Typed(placeControl),
+		api.SpreadCommand:        Typed(spread),
 		api.AddShardCommand:      Typed(addShard),
 		api.RetireMachineCommand: editing(retireMachine),
 	}
@@ -86,6 +89,18 @@ func addMachine(t *topology.Topology, added topology.Machine) error {
 		added.Image = slices.MinFunc(t.Machines, func(a, b topology.Machine) int { return unlikeness(a) - unlikeness(b) }).Image
 	}
 	t.Machines = append(t.Machines, added)
+	return nil
+}
+
+// addRouter lists one on a listed machine, unless it is there already.
+func addRouter(t *topology.Topology, added topology.Router) error {
+	switch {
+	case slices.Contains(t.Routers, added):
+	case len(t.Routers) == topology.MaxRouters:
+		return fmt.Errorf("the cluster has had %d routers, which is the limit: add one at a retired router's address", topology.MaxRouters)
+	default:
+		t.Routers = append(t.Routers, added)
+	}
 	return nil
 }
 

@@ -82,6 +82,7 @@ func Run(ctx context.Context, process *config.Process, options Options) error {
 			group.Go(func() error { return extension.Watch(ctx, p) })
 		}
 	}
+	group.Go(func() error { return p.leaveIfReplaced(ctx) })
 	group.Go(func() error { return p.serve(ctx) })
 	return group.Wait()
 }
@@ -91,10 +92,10 @@ func (p *Plane) Status() *api.Status {
 	last := p.latest.Load()
 	status := &api.Status{
 		Instance: p.Process.Identity.Name(), Metadata: *p.trouble.Load(), Topology: p.fleet.Topology(),
-		Cluster: last.cluster, Surveyed: last.Now, Silent: last.silence, Failovers: p.history.recent(),
+		Cluster: last.cluster, Surveyed: last.Now, Silent: last.silence, Answering: last.Hosts, Failovers: p.history.recent(),
 	}
 	if l := p.leader.Load(); l != nil {
-		status.Active, status.Holds = true, l.holds.list()
+		status.Active, status.Holds, status.Spreading = true, l.holds.list(), l.spreading.Load()
 	}
 	return status
 }

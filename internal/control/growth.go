@@ -69,7 +69,7 @@ func (l *Leader) findKeyless(ctx context.Context, seen *survey) (map[string]bool
 	keyless := map[string]bool{}
 	for _, node := range seen.Topology.Processes() {
 		_, silent := seen.silence[node.Machine]
-		if m := seen.Topology.Machine(node.Machine); m == nil || !silent && !m.Retiring || !l.needsEtcdFor(seen.Topology, node) {
+		if m := seen.Topology.Machine(node.Machine); m == nil || !silent && !m.Retiring && !l.spreading.Load() || !l.needsEtcdFor(seen.Topology, node) {
 			continue
 		}
 		found, err := l.Load(ctx, seatPrefix+node.Name, new(map[string][]byte))

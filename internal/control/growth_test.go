@@ -24,8 +24,12 @@ func TestAShardIsAddedOnSpareMachinesDuringASale(t *testing.T) {
 	t.Parallel()
 	s := controltest.Start(t, controltest.Options{Shards: 2})
 	add := []string{"control", "shard", "add", "--authority", filepath.Join(s.Dir, provision.AuthorityDir), "--url", s.URLs[0], "--max-hold", "5s"}
+	refusal, err := controltest.Operate(s.Binary, filepath.Join(s.Dir, provision.OperatorDir), add...)
+	require.Error(t, err)
+	require.Contains(t, refusal, "if zone a then lost a machine, it would lack room for 1 of its seats")
+	require.Len(t, s.Await("nothing has changed", controltest.Whole).Topology.Shards, 2)
 	controltest.DuringSale(t, s.URLs, func(onsale.Sale) {
-		require.Contains(t, s.Operator(add...), "Shard 2 has joined")
+		require.Contains(t, s.Operator(append(add, "--use-spare-room")...), "Shard 2 has joined")
 		router := admin.Remote(s.URLs[0])
 		report, err := router.Move(t.Context(), "split(0, 2, max_hold => '5s')")
 		require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -27,6 +28,8 @@ type Leader struct {
 	store
 	versions versions
 	holds    holds
+	// spreading is what spreadKey holds.
+	spreading atomic.Bool
 }
 
 // lead acts until ctx ends.
@@ -36,6 +39,11 @@ func (p *Plane) lead(ctx context.Context, s store) error {
 	if _, err := l.Load(ctx, rotaKey, &rota); err != nil && !errors.Is(err, errDamaged) {
 		return err
 	}
+	var spreading bool
+	if _, err := l.Load(ctx, spreadKey, &spreading); err != nil && !errors.Is(err, errDamaged) {
+		return err
+	}
+	l.spreading.Store(spreading)
 	records, err := l.loadFailovers(ctx)
 	if err != nil {
 		return err
@@ -154,7 +162,8 @@ func (l *Leader) moveSeats(ctx context.Context, seen *survey) {
 		return
 	}
 	var waiting []string
-	published, err := l.Publish(ctx, func(next *topology.Topology) error {
+	var spreading decide.Spreading
+	published, err := l.Publish(ctx, func(next *topology.Topology) (err error) {
 		if next.Parent != seen.Topology.Digest() {
 			return errOutdated
 		}
@@ -164,16 +173,22 @@ func (l *Leader) moveSeats(ctx context.Context, seen *survey) {
 		}
 		if job == "" {
 			waiting = world.StartMoves(next, seen.silence, l.options.Pace)
+			spreading, err = l.spreadSeats(ctx, world, next)
 		}
-		return nil
+		return err
 	})
 	switch {
 	case errors.Is(err, errOutdated) || ctx.Err() != nil:
 	case err != nil:
 		l.holds.set("moves", "the topology cannot change: "+err.Error())
 	default:
-		l.holds.set("moves", waiting...)
+		l.holds.set("moves", append(waiting, spreading.Hold)...)
 		l.logMoves(seen.Topology, published)
+		if f := spreading.First; f != nil {
+			if err := l.Switchover(ctx, f.Shard, f.To, f.Reason); err != nil && ctx.Err() == nil {
+				l.holds.set("moves", append(waiting, fmt.Sprintf("a seat of shard %d cannot move until it has handed over: %v", f.Shard, err))...)
+			}
+		}
 	}
 }
 

@@ -34,6 +34,9 @@ func (p *Plane) collect(s observe.Scrape) {
 		}
 	}
 	s.Gauge("control_moving_seats", "Seats that are being replaced.", float64(moving))
+	for zone, name := range status.Topology.Zones {
+		s.With("of_zone", name).Gauge("control_spare_seats", "Room that a zone would have left after losing any one machine.", float64(status.Margin(status.Topology, topology.Zone(zone))))
+	}
 	if status.Cluster == nil {
 		return
 	}

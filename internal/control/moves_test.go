@@ -90,7 +90,7 @@ func TestALiveMachineIsRetiredForANewOne(t *testing.T) {
 	s := startSite(t)
 	old, added := s.Machine(1, controltest.NodeMachine), s.Machine(1, 9)
 	report := controltest.DuringSale(t, s.URLs, func(onsale.Sale) {
-		s.Operator("machine", "retire", s.Machine(1, controltest.SpareMachine))
+		s.Operator("machine", "retire", s.Machine(1, controltest.SpareMachine), "--use-spare-room")
 		s.Operator("machine", "retire", old)
 		s.Await("it has nowhere to put the seats", holding("seats wait to leave machine "+old+": no machine in zone b has room: zoneproof machine add"))
 		s.Operator("machine", "add", added, "--zone", "b", "--room", "2", "--dir", s.Folder(added), "--authority", filepath.Join(s.Dir, provision.AuthorityDir))

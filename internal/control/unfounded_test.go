@@ -34,6 +34,6 @@ func TestAShardWhoseFilesWereLostIsFoundedAfterAReissue(t *testing.T) {
 	require.NoError(t, run(s.Binary, "reissue", "--topology", file, "--authority", authority, "--dir", reissued))
 	require.NoError(t, run("cp", "-r", reissued+"/.", s.Dir))
 
-	err := run(s.Binary, "control", "shard", "add", "--config", filepath.Join(s.Dir, provision.OperatorDir), "--authority", authority, "--url", s.URLs[0], "--max-hold", "5s")
+	err := run(s.Binary, "control", "shard", "add", "--use-spare-room", "--config", filepath.Join(s.Dir, provision.OperatorDir), "--authority", authority, "--url", s.URLs[0], "--max-hold", "5s")
 	knownbug.Expect(t, "lost-etcd-leaves-an-unfounded-shard", err, "shard 2: the shard has no primary")
 }

@@ -65,10 +65,8 @@ func Write(w io.Writer, t *topology.Topology, zone string) error {
 	add := func(list int, r router) {
 		routers, checks[list].Routers = append(routers, r), append(checks[list].Routers, r)
 	}
-	for _, p := range t.Processes() {
-		if p.Kind != topology.RouterKind {
-			continue
-		}
+	listed := t.RoutersInService()
+	for _, p := range listed {
 		if strings.ContainsAny(p.Address, " \t\r\n\"'\\#$@") {
 			return fmt.Errorf("%s has the address %q, which is no host and port", p.Name, p.Address)
 		}
@@ -82,7 +80,7 @@ func Write(w io.Writer, t *topology.Topology, zone string) error {
 	}
 	return configuration.Execute(w, map[string]any{
 		"Zone": zone, "Routers": routers, "Address": "${" + AddressVariable + "-" + DefaultAddress + "}",
-		"Named": len(routers) > len(t.Routers),
+		"Named": len(routers) > len(listed),
 		"Zones": slices.DeleteFunc(checks, func(z zoneChecks) bool { return len(z.Routers) == 0 }),
 	})
 }

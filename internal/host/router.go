@@ -19,7 +19,7 @@ var errLastRouter = errors.New("the topology no longer assigns it here, but it k
 // the same port, and only once it is ready does the old one stop accepting. That
 // one serves the clients that it has until they leave.
 func (s *slot) stepRouter(ctx context.Context, t *topology.Topology) error {
-	if s.index >= len(t.Routers) || t.Routers[s.index].Machine != s.host.machine {
+	if s.index >= len(t.Routers) || t.Routers[s.index].Machine != s.host.machine || t.Retired(s.index) {
 		return s.dropRouter(ctx, t)
 	}
 	unsaved := s.assign(t.Routers[s.index].Address, 0)
@@ -55,7 +55,11 @@ func (s *slot) retireFormer() {
 // dropRouter lets a router that is no longer assigned linger like a replaced one.
 func (s *slot) dropRouter(ctx context.Context, t *topology.Topology) error {
 	if s.current != nil {
-		if !slices.ContainsFunc(t.Processes(), func(p topology.Process) bool { return s.host.routerReady(ctx, t, p) }) {
+		others := t.RoutersInService()
+		if s.index < len(t.Routers) && t.Retired(s.index) { // its zone's seats need a notary
+			others = slices.DeleteFunc(others, func(p topology.Process) bool { return p.Zone != t.Routers[s.index].Zone })
+		}
+		if !slices.ContainsFunc(others, func(p topology.Process) bool { return s.host.routerReady(ctx, t, p) }) {
 			return errLastRouter
 		}
 		s.log.Info("retiring a router that is no longer assigned", "pid", s.current.pid)
@@ -68,7 +72,7 @@ func (s *slot) dropRouter(ctx context.Context, t *topology.Topology) error {
 
 func (h *Host) routerReady(ctx context.Context, t *topology.Topology, p topology.Process) bool {
 	m := t.Machine(p.Machine)
-	if p.Kind != topology.RouterKind || m == nil {
+	if m == nil {
 		return false
 	}
 	status, err := Ask(ctx, h.process.Endpoint, *m)

@@ -87,17 +87,11 @@ func (n *Notary) answer(asked Question) (uint64, error) {
 // Choose returns up to that many of a seat's notaries, as NAME@ADDRESS. They are routers in its zone, since it needs them whichever
 // other zone is down. No two share a machine, and none shares the seat's, as far as the topology says.
 func Choose(t *topology.Topology, shard int, zone topology.Zone, most int) (chosen []string) {
-	var near []int
-	for i, router := range t.Routers {
-		if router.Zone == zone {
-			near = append(near, i)
-		}
-	}
+	near := slices.DeleteFunc(t.RoutersInService(), func(router topology.Process) bool { return router.Zone != zone })
 	taken := []string{t.Shards[shard].Seats[zone].Machine}
 	for turn := 0; turn < len(near) && len(chosen) < most; turn++ {
-		i := near[(shard+turn)%len(near)]
-		if router := t.Routers[i]; router.Machine == "" || !slices.Contains(taken, router.Machine) {
-			chosen, taken = append(chosen, topology.RouterName(i)+"@"+router.Address), append(taken, router.Machine)
+		if router := near[(shard+turn)%len(near)]; router.Machine == "" || !slices.Contains(taken, router.Machine) {
+			chosen, taken = append(chosen, router.Name+"@"+router.Address), append(taken, router.Machine)
 		}
 	}
 	return chosen

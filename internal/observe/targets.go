@@ -21,6 +21,9 @@ type Target struct {
 // Targets lists where each process has its metrics, unless it was given another port.
 func Targets(t *topology.Topology) (targets []Target) {
 	for _, p := range t.Processes() {
+		if (p.Kind == topology.RouterKind && t.Retired(p.Index)) || (p.Kind == topology.HostKind && t.Spent(t.Machines[p.Index])) {
+			continue
+		}
 		host, port, _ := net.SplitHostPort(p.Address) // the topology is valid
 		number, _ := strconv.Atoi(port)
 		targets = append(targets, Target{

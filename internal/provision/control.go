@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -58,18 +59,18 @@ func SeatCredentials(configDir, node string) string {
 func EtcdEnvironment(cluster string, controls []topology.Control, index int, home Home) []string {
 	var members []string
 	for i, control := range controls {
-		members = append(members, fmt.Sprintf("%s-%d=%s", Metadata, i, etcdURL(control.Metadata, 1, false)))
+		members = append(members, MemberName(i)+"="+PeerURL(control))
 	}
 	own := controls[index].Metadata
 	settings := map[string]string{
-		"NAME":                         fmt.Sprintf("%s-%d", Metadata, index),
+		"NAME":                         MemberName(index),
 		"DATA_DIR":                     home.Data(),
 		"INITIAL_CLUSTER":              strings.Join(members, ","),
 		"INITIAL_CLUSTER_TOKEN":        cluster,
 		"LISTEN_CLIENT_URLS":           etcdURL(own, 0, true),
 		"ADVERTISE_CLIENT_URLS":        etcdURL(own, 0, false),
 		"LISTEN_PEER_URLS":             etcdURL(own, 1, true),
-		"INITIAL_ADVERTISE_PEER_URLS":  etcdURL(own, 1, false),
+		"INITIAL_ADVERTISE_PEER_URLS":  PeerURL(controls[index]),
 		"CLIENT_CERT_ALLOWED_HOSTNAME": creds.ServerName(string(config.Control)),
 		"PEER_CERT_ALLOWED_HOSTNAME":   creds.ServerName(string(Metadata)),
 		"ENABLE_GRPC_GATEWAY":          "false",
@@ -91,6 +92,12 @@ func EtcdEnvironment(cluster string, controls []topology.Control, index int, hom
 	return variables
 }
 
+// MemberName is what etcd calls the member beside an instance.
+func MemberName(index int) string { return fmt.Sprintf("%s-%d", Metadata, index) }
+
+// PeerURL is where etcd's other members reach the one beside an instance.
+func PeerURL(control topology.Control) string { return etcdURL(control.Metadata, 1, false) }
+
 // etcdURL adds an offset to an address's port. etcd listens only at IP addresses.
 func etcdURL(address string, offset int, listen bool) string {
 	host, port, _ := net.SplitHostPort(address) // this package wrote it
@@ -104,4 +111,14 @@ func etcdURL(address string, offset int, listen bool) string {
 func writeEtcdEnvironment(home Home, t *topology.Topology, index int) error {
 	lines := strings.Join(EtcdEnvironment(t.Cluster, t.Controls, index, "."), "\n") + "\n"
 	return os.WriteFile(filepath.Join(string(home), EtcdFile), []byte(lines), 0o600)
+}
+
+// JoinEtcd has the member in a machine's folder join the running ones, in place of founding etcd with them.
+func JoinEtcd(folder string, t *topology.Topology, index int) error {
+	file, err := os.OpenFile(filepath.Join(string(MetadataMembers(t)[index].In(folder)), EtcdFile), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("ETCD_INITIAL_CLUSTER_STATE=existing\n")
+	return errors.Join(err, file.Close())
 }

@@ -106,8 +106,8 @@ func (r *readiness) askOthers(ctx context.Context) (most admin.Fitness) {
 	ctx, cancel := context.WithTimeout(ctx, recompare)
 	defer cancel()
 	var inZone [topology.Zones][]topology.Process
-	for _, p := range r.nodes.Topology().Processes() {
-		if p.Kind == topology.RouterKind && p.Zone != r.nodes.Zone() {
+	for _, p := range r.nodes.Topology().RoutersInService() {
+		if p.Zone != r.nodes.Zone() {
 			inZone[p.Zone] = append(inZone[p.Zone], p)
 		}
 	}

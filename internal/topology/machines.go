@@ -21,7 +21,7 @@ type Machine struct {
 	Seats int `json:"seats,omitempty"`
 	// Drained keeps primaries and new seats off it.
 	Drained bool `json:"drained,omitempty"`
-	// Retiring has its seats moved away, without waiting for it to fall silent.
+	// Retiring has its seats moved away, without waiting for it to fall silent. Its routers may be [Topology.Retired].
 	Retiring bool `json:"retiring,omitempty"`
 }
 

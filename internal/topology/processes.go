@@ -37,8 +37,8 @@ func (t *Topology) Processes() []Process {
 			all = append(all, Process{t.NodeName(i, Zone(zone)), NodeKind, Zone(zone), i, seat.Address, seat.Machine})
 		}
 	}
-	for i, router := range t.Routers {
-		all = append(all, Process{RouterName(i), RouterKind, router.Zone, i, router.Address, router.Machine})
+	for i := range t.Routers {
+		all = append(all, t.router(i))
 	}
 	for i, m := range t.Machines {
 		all = append(all, Process{HostName(m.Name), HostKind, m.Zone, i, m.Address, m.Name})

@@ -14,6 +14,9 @@ const (
 	PauseCommand         = "pause"          // takes whether to pause or to resume
 	DrainCommand         = "drain"          // takes a Drain
 	AddMachineCommand    = "add-machine"    // takes a topology.Machine
+	AddRouterCommand     = "add-router"     // takes a topology.Router
+	PlaceControlCommand  = "place-control"  // takes a topology.Control
+	SpreadCommand        = "spread"         // takes whether to begin or to stop
 	AddShardCommand      = "add-shard"      // takes an AddShard
 	RetireMachineCommand = "retire-machine" // takes its name
 )
@@ -38,8 +41,12 @@ type Status struct {
 	Surveyed time.Time       `json:"surveyed"`
 	// Silent gives, for each machine that has fallen wholly silent, since when.
 	Silent map[string]time.Time `json:"silent,omitempty"`
+	// Answering has the machines whose hosts answered. While a zone is down, its machines are in neither.
+	Answering map[string]bool `json:"answering,omitempty"`
 	// Holds say what the active instance would do and cannot, and why.
 	Holds []string `json:"holds,omitempty"`
+	// Spreading says that seats are being evened out over the machines.
+	Spreading bool `json:"spreading,omitempty"`
 	// Failovers are the most recent, oldest first.
 	Failovers []Failover `json:"failovers"`
 }
@@ -55,6 +62,8 @@ const (
 	Drill    Reason = "drill"
 	Balance  Reason = "balance"
 	Draining Reason = "drain"
+	// Spreading frees a seat that is to move to an emptier machine.
+	Spreading Reason = "spread"
 )
 
 // Failover is one change of a shard's epoch.

@@ -38,6 +38,9 @@ func (s *Status) Print(w io.Writer) error {
 	for _, hold := range s.Holds {
 		fmt.Fprintln(table, "Waiting:", hold)
 	}
+	if s.Spreading {
+		fmt.Fprintln(table, "Seats are being spread.")
+	}
 	for i, shard := range t.Shards {
 		if move := shard.Move; move != (topology.Move{}) {
 			fmt.Fprintf(table, "Moving: %s, from %s to %s\n", t.NodeName(i, move.Zone), move.From, shard.Seats[move.Zone].Machine)
@@ -45,9 +48,15 @@ func (s *Status) Print(w io.Writer) error {
 	}
 	fmt.Fprintln(table, "\nPLACE\tZONE\tSEATS\tROOM\tPRIMARIES\t")
 	for zone, name := range t.Zones {
-		fmt.Fprintf(table, "zone:%s\t%[1]s\t%d\t\t%d\t%s\n", name, len(t.Shards), len(s.Primaries("zone:"+name)), when(t.Policy.Drained[zone], "drained"))
+		margin := s.Margin(t, topology.Zone(zone))
+		notes := when(t.Policy.Drained[zone], "drained, ") + when(margin >= 0, fmt.Sprintf("can lose a machine, with room for %d more seats", margin)) +
+			when(margin < 0, fmt.Sprintf("cannot lose a machine: it lacks spare room for %d seats", -margin))
+		fmt.Fprintf(table, "zone:%s\t%[1]s\t%d\t\t%d\t%s\n", name, len(t.Shards), len(s.Primaries("zone:"+name)), notes)
 	}
 	for _, m := range t.Machines {
+		if t.Spent(m) {
+			continue
+		}
 		since, silent := s.Silent[m.Name]
 		notes := when(m.Drained, "drained ") + when(m.Retiring, "retiring ") + when(silent, "silent for "+s.Surveyed.Sub(since).Round(time.Second).String())
 		fmt.Fprintf(table, "machine:%s\t%s\t%d\t%d\t%d\t%s\n", m.Name, t.Zones[m.Zone], len(t.ShardsOn(m)), m.Seats, len(s.Primaries("machine:"+m.Name)), strings.TrimSpace(notes))

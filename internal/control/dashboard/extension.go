@@ -61,9 +61,9 @@ func (s *source) gather() Facts {
 	if routers := status.Topology.Routers; time.Since(s.asked) > accountsLife || len(routers) != len(s.accounts) {
 		accounts := make([]*admin.Account, len(routers))
 		var asking sync.WaitGroup
-		for i, router := range routers {
+		for _, router := range status.Topology.RoutersInService() {
 			asking.Go(func() {
-				accounts[i], _ = admin.AskAccount(s.life, s.plane.Process.Endpoint, router.Address, topology.RouterName(i)) // the page says that it is silent
+				accounts[router.Index], _ = admin.AskAccount(s.life, s.plane.Process.Endpoint, router.Address, router.Name) // the page says that it is silent
 			})
 		}
 		asking.Wait()

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net"
@@ -15,8 +16,32 @@ import (
 type Pace struct {
 	// After is how long a machine must be silent to count as gone. Zero is never.
 	After time.Duration
-	// Moves is the most that may be under way at once.
+	// Moves is the most that may be under way at once. Zero leaves that to limit.
 	Moves int
+}
+
+// liveMoves is few, since each takes a good copy from its shard for a while.
+const liveMoves = 2
+
+// limit is the most moves that may be under way when one leaves a machine. A silent machine's seats
+// are lost already, so its zone may copy as many as it has machines to copy to.
+func (p Pace) limit(t *topology.Topology, from topology.Machine, silent bool) int {
+	machines := 0
+	for _, m := range t.Machines {
+		if silent && m.Zone == from.Zone && m.Seats > 0 && !m.Retiring {
+			machines++
+		}
+	}
+	return cmp.Or(p.Moves, max(liveMoves, machines))
+}
+
+func moving(t *topology.Topology) (moves int) {
+	for _, shard := range t.Shards {
+		if shard.Move != (topology.Move{}) {
+			moves++
+		}
+	}
+	return moves
 }
 
 // EndMoves edits next, a copy of the world's topology, to end the moves whose
@@ -39,12 +64,7 @@ func (w World) EndMoves(next *topology.Topology) {
 // StartMoves edits next to move seats off machines that are gone or retiring
 // (rule 11). It returns what keeps other such seats where they are.
 func (w World) StartMoves(next *topology.Topology, silence Silence, pace Pace) (holds []string) {
-	moving, down := 0, w.ZonesDown()
-	for _, shard := range next.Shards {
-		if shard.Move != (topology.Move{}) {
-			moving++
-		}
-	}
+	moves, down := moving(next), w.ZonesDown()
 	for _, from := range next.Machines {
 		since, silent := silence[from.Name]
 		// A drain announces maintenance, so the silence that follows is expected.
@@ -53,16 +73,17 @@ func (w World) StartMoves(next *topology.Topology, silence Silence, pace Pace) (
 		if down[from.Zone] || (!gone && !from.Retiring) {
 			continue
 		}
+		limit := pace.limit(next, from, silent)
 		for _, shard := range next.ShardsOn(from) {
 			// A newcomer whose machine is lost too moves on within the same move.
 			again := next.Shards[shard].Move != (topology.Move{})
-			if !again && moving >= pace.Moves {
+			if !again && moves >= limit {
 				continue
 			}
 			if err := w.move(next, shard, from); err != nil {
 				holds = append(holds, fmt.Sprintf("seats wait to leave machine %s: %v", from.Name, err))
 			} else if !again {
-				moving++
+				moves++
 			}
 		}
 	}
@@ -70,7 +91,18 @@ func (w World) StartMoves(next *topology.Topology, silence Silence, pace Pace) (
 }
 
 func (w World) move(next *topology.Topology, index int, from topology.Machine) error {
-	shard, seen := &next.Shards[index], w.Shards[index]
+	if err := w.mayMove(next, index, from); err != nil {
+		return err
+	}
+	to, found := w.roomiest(next, from)
+	if !found {
+		return fmt.Errorf("no machine in zone %s has room: zoneproof machine add", next.Zones[from.Zone])
+	}
+	return reseat(next, index, from, to)
+}
+
+func (w World) mayMove(next *topology.Topology, index int, from topology.Machine) error {
+	shard, seen := next.Shards[index], w.Shards[index]
 	if shard.Move != (topology.Move{}) && shard.Move.Zone != from.Zone {
 		return fmt.Errorf("shard %d is moving another seat", index)
 	}
@@ -82,10 +114,11 @@ func (w World) move(next *topology.Topology, index int, from topology.Machine) e
 			return fmt.Errorf("shard %d needs a primary and a caught-up replica in the other zones", index)
 		}
 	}
-	to, found := w.roomiest(next, from)
-	if !found {
-		return fmt.Errorf("no machine in zone %s has room: zoneproof machine add", next.Zones[from.Zone])
-	}
+	return nil
+}
+
+func reseat(next *topology.Topology, index int, from, to topology.Machine) error {
+	shard := &next.Shards[index]
 	address, err := freeAddress(next, to)
 	if err != nil {
 		return err
@@ -101,7 +134,7 @@ func (w World) move(next *topology.Topology, index int, from topology.Machine) e
 func (w World) roomiest(t *topology.Topology, from topology.Machine) (best topology.Machine, found bool) {
 	most := 0
 	for _, m := range t.Machines {
-		if m.Zone != from.Zone || !w.Hosts[m.Name] || m.Drained || m.Retiring {
+		if !w.takesSeats(m, from.Zone) {
 			continue
 		}
 		if room := m.Seats - len(t.ShardsOn(m)); room > most {
@@ -109,6 +142,10 @@ func (w World) roomiest(t *topology.Topology, from topology.Machine) (best topol
 		}
 	}
 	return best, most > 0
+}
+
+func (w World) takesSeats(m topology.Machine, zone topology.Zone) bool {
+	return m.Zone == zone && w.Hosts[m.Name] && !m.Drained && !m.Retiring
 }
 
 // freeAddress takes the first unused port after that of the machine's host.

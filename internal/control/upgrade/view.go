@@ -22,11 +22,11 @@ type view struct {
 	hosts map[string]*host.Status
 }
 
-// hosted lists a zone's nodes and routers, but for a router whose machine has been
+// hosted lists a zone's nodes and routers, but for a router that is retired or whose machine has been
 // given up, which the topology goes on listing.
 func (v view) hosted(zone topology.Zone) []topology.Process {
 	return slices.DeleteFunc(v.Processes(), func(p topology.Process) bool {
-		wanted := p.Kind == topology.NodeKind || (p.Kind == topology.RouterKind && !v.givenUp(p.Machine))
+		wanted := p.Kind == topology.NodeKind || (p.Kind == topology.RouterKind && !v.Retired(p.Index) && !v.givenUp(p.Machine))
 		return p.Zone != zone || !wanted
 	})
 }

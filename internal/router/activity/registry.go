@@ -14,7 +14,7 @@ import (
 )
 
 // RouterSlots is what a session's PID is divided by, to leave the index of its router.
-const RouterSlots = 1 << 12
+const RouterSlots = topology.MaxRouters
 
 // terminateInterval is how often a session is told to end, until it has.
 const terminateInterval = 10 * time.Millisecond
@@ -127,6 +127,7 @@ func List(ctx context.Context, routers question.Routers, viewer Viewer) (rows []
 	rows = []Row{}
 	for i, answer := range listing.AskAll(ctx, routers, survey{Viewer: viewer, Gaps: true}) {
 		switch {
+		case answer == nil && routers.Topology().Retired(i):
 		case answer == nil:
 			silent = append(silent, topology.RouterName(i))
 		case len(*answer) > 0 && (*answer)[0].PID == 0:

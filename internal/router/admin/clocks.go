@@ -7,7 +7,6 @@ import (
 
 	"zoneproof/internal/clocks"
 	"zoneproof/internal/router/commontime"
-	"zoneproof/internal/topology"
 )
 
 // clockSurvey gathers the offsets of other processes' clocks, by name.
@@ -31,11 +30,11 @@ func (c *clockSurvey) askRouters(ctx context.Context, f Fleet) {
 	ctx, cancel := context.WithTimeout(ctx, clocks.Far/2)
 	defer cancel()
 	var asking sync.WaitGroup
-	for router := range f.Topology().Routers {
+	for _, router := range f.Topology().RoutersInService() {
 		asking.Go(func() {
 			asked := time.Now()
-			if read, err := commontime.Topic.Ask(ctx, f, router, struct{}{}); err == nil {
-				c.note(topology.RouterName(router), *read, asked)
+			if read, err := commontime.Topic.Ask(ctx, f, router.Index, struct{}{}); err == nil {
+				c.note(router.Name, *read, asked)
 			}
 		})
 	}

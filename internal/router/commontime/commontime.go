@@ -64,13 +64,14 @@ func (c *Clock) Run(ctx context.Context) {
 func (c *Clock) survey(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, question.Patience)
 	defer cancel()
-	voters := min(len(c.routers.Topology().Routers), maxVoters)
-	skews := make([]time.Duration, voters|1) // a tie leaves it alone too
+	voters := c.routers.Topology().RoutersInService()
+	voters = voters[:min(len(voters), maxVoters)]
+	skews := make([]time.Duration, len(voters)|1) // a tie leaves it alone too
 	var asking sync.WaitGroup
-	for router := range voters {
+	for i, router := range voters {
 		asking.Go(func() {
-			if theirs, err := Topic.Ask(ctx, c.routers, router, struct{}{}); err == nil {
-				skews[router] = theirs.Sub(c.read())
+			if theirs, err := Topic.Ask(ctx, c.routers, router.Index, struct{}{}); err == nil {
+				skews[i] = theirs.Sub(c.read())
 			}
 		})
 	}

@@ -21,6 +21,8 @@ const (
 	Purpose link.Purpose = "zoneproof-question/1"
 	// Patience is how long a router may take, beyond any time that the question asks for.
 	Patience = time.Second
+	// A retired router may still have clients, but has more likely gone for good. This is how long it may take to accept.
+	retiredPatience = 200 * time.Millisecond
 
 	maxQuestionBytes, maxAnswerBytes = 4 << 10, 64 << 20
 )
@@ -41,7 +43,13 @@ type envelope[Q any] struct {
 
 // Ask waits for one router's answer for as long as ctx lasts.
 func (t Topic[Q, A]) Ask(ctx context.Context, routers Routers, router int, question Q) (*A, error) {
-	conn, err := routers.DialRouter(ctx, router, Purpose)
+	dialing := ctx
+	if routers.Topology().Retired(router) {
+		var cancel context.CancelFunc
+		dialing, cancel = context.WithTimeout(ctx, retiredPatience)
+		defer cancel()
+	}
+	conn, err := routers.DialRouter(dialing, router, Purpose)
 	if err != nil {
 		return nil, err
 	}

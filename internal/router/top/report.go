@@ -84,6 +84,9 @@ func (a *answers) report(t *topology.Topology) *Report {
 	r := &Report{Format: Format, Span: Span}
 	keys, statements, machines := costs{}, costs{}, machines{}
 	for i, router := range a.routers {
+		if router == nil && t.Retired(i) {
+			continue
+		}
 		if router == nil || len(router.Shards) != len(a.nodes) {
 			r.Silent, a.routers[i] = append(r.Silent, topology.RouterName(i)), nil
 			continue

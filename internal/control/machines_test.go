@@ -1,0 +1,132 @@
+package control_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/control"
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/control/decide"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/provision"
+	"zoneproof/internal/topology"
+)
+
+// addMachine lists one and starts its host.
+func addMachine(s *controltest.Site, zone topology.Zone, number, room int, flags ...string) string {
+	name := s.Machine(zone, number)
+	s.Operator(append([]string{"machine", "add", name, "--zone", string(rune('a' + zone)), "--room", fmt.Sprint(room),
+		"--dir", s.Folder(name), "--authority", filepath.Join(s.Dir, provision.AuthorityDir)}, flags...)...)
+	s.Reopen()
+	s.List(s.Await("it is listed", func(status *api.Status) bool { return status.Topology.Machine(name) != nil }).Topology)
+	s.Start(topology.HostName(name))
+	return name
+}
+
+func machinesOf(s *controltest.Site, zone topology.Zone) []string {
+	return []string{s.Machine(zone, controltest.NodeMachine), s.Machine(zone, controltest.SpareMachine), s.Machine(zone, controltest.RouterMachine)}
+}
+
+func TestSeatsAreSpreadForASaleAndPackedAfterIt(t *testing.T) {
+	t.Parallel()
+	s := controltest.Start(t, controltest.Options{Shards: 2})
+	first, spare := s.Machine(1, controltest.NodeMachine), s.Machine(1, controltest.SpareMachine)
+	report := controltest.DuringSale(t, s.URLs, func(onsale.Sale) {
+		s.Operator("machine", "spread")
+		spread := s.Await("the seats are spread", func(status *api.Status) bool { return !status.Spreading && controltest.Whole(status) })
+		for zone := range topology.Zone(topology.Zones) {
+			require.Equal(t, 1, seatsOn(spread, s.Machine(zone, controltest.SpareMachine)))
+			require.Zero(t, spread.Margin(spread.Topology, zone))
+		}
+
+		output, err := controltest.Operate(s.Binary, filepath.Join(s.Dir, provision.OperatorDir), "machine", "retire", spare)
+		require.Error(t, err)
+		require.Contains(t, output, "if zone b then lost a machine, it would lack room for 2 of its seats")
+		require.False(t, s.Await("nothing has changed", controltest.Whole).Topology.Machine(spare).Retiring)
+
+		s.Operator("machine", "retire", spare, "--use-spare-room")
+		s.Await("they are packed", func(status *api.Status) bool {
+			return status.Topology.Machine(spare) == nil && seatsOn(status, first) == 2 && controltest.Whole(status)
+		})
+		require.Contains(t, s.Operator("control", "status"), "cannot lose a machine: it lacks spare room for 2 seats")
+	})
+	require.Empty(t, report.Errors)
+}
+
+func TestARouterComesAndGoesBehindADoor(t *testing.T) {
+	t.Parallel()
+	s := controltest.Start(t, controltest.Options{Shards: 1})
+	url, sessions := s.StartDoor("a")
+	ctx := t.Context()
+	report := controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
+		addMachine(s, 0, 9, 0, "--router")
+		require.Eventually(t, func() bool { return sessions("router:3") > 0 }, controltest.Patience, tick, "the door uses the new router")
+		s.Operator("machine", "retire", s.Machine(0, controltest.RouterMachine))
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			_, err := pgx.Connect(ctx, s.URLs[0])
+			require.ErrorIs(t, err, syscall.ECONNREFUSED)
+			require.Zero(t, sessions("router:0"))
+		}, controltest.Patience, tick, "the old router stops")
+		require.Positive(t, sessions("router:3"))
+	})
+	require.Empty(t, report.Errors)
+}
+
+func TestAZoneIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T) {
+	t.Parallel()
+	s := controltest.Start(t, controltest.Options{Shards: 2})
+	url, _ := s.StartDoor("")
+	controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
+		s.Lose(machinesOf(s, 2)...)
+		s.Await("an instance misses the zone", func(status *api.Status) bool { return !controltest.Whole(status) })
+		nodes := addMachine(s, 2, 11, 2)
+		addMachine(s, 2, 13, 0, "--router", "--control")
+		s.Start(members[2], controls[2])
+		for _, machine := range machinesOf(s, 2) {
+			s.Operator("machine", "retire", machine)
+		}
+		s.Await("the zone is rebuilt", func(status *api.Status) bool { return seatsOn(status, nodes) == 2 && controltest.Whole(status) })
+		require.NotContains(t, s.Operator("control", "status"), s.Machine(2, controltest.RouterMachine)+" ")
+
+		t.Log("etcd keeps its quorum, and the new router proves the new seats' disks (rule 27)")
+		s.Lose(machinesOf(s, 0)...)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			require.Contains(t, s.Run("status", "--url", s.URLs[1]), "Reboots: one machine at a time needs no vouch")
+		}, controltest.Patience, tick)
+		s.Reboot(nodes)
+		s.Await("both survivors serve", func(status *api.Status) bool {
+			return !slices.ContainsFunc(control.Shards(status.Cluster), func(shard decide.Shard) bool { return !shard.Current[1] || !shard.Current[2] })
+		})
+
+		t.Log("the new instance and the new router are enough")
+		s.Signal(syscall.SIGTERM, controls[1])
+		s.Await("it is active", func(status *api.Status) bool { return status.Instance == controls[2] })
+		s.Operator("drills", "pause")
+		s.Lose(s.Machine(1, controltest.RouterMachine))
+		conn, err := pgx.Connect(t.Context(), url)
+		require.NoError(t, err)
+		require.NoError(t, conn.Close(t.Context()))
+	})
+}
+
+func TestAReplacedInstanceStops(t *testing.T) {
+	t.Parallel()
+	s := controltest.Start(t, controltest.Options{Shards: 1})
+	zone := slices.IndexFunc(controls, func(name string) bool { return name != s.Await("one is active", controltest.Whole).Instance })
+	log := s.LogPath(controls[zone])
+	addMachine(s, topology.Zone(zone), 9, 0, "--control")
+	require.Eventually(t, func() bool { return strings.Contains(dev.LogTail(log, 5), "has been replaced by the one at") }, controltest.Patience, tick)
+	s.Start(members[zone], controls[zone])
+	s.Signal(syscall.SIGTERM, slices.Delete(slices.Clone(controls), zone, zone+1)...)
+	s.Await("its successor is active", func(status *api.Status) bool { return status.Instance == controls[zone] })
+}
