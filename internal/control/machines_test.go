@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
@@ -21,6 +22,8 @@ import (
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
+
+const tick = 100 * time.Millisecond
 
 // addMachine lists one and starts its host.
 func addMachine(s *controltest.Site, zone topology.Zone, number, room int, flags ...string) string {

@@ -17,19 +17,17 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/link"
 )
 
 // drainTime is how long a door that is stopping lets transactions end.
 const drainTime = 2 * time.Second
 
-// Router is one that a door may link to.
-type Router struct{ Name, Zone, Address string }
-
 // Config is what a door needs.
 type Config struct {
-	// Routers lists them as they are now. Their zones never change.
-	Routers func() []Router
+	// Routers lists them as the door's folder has them now. Routers tell it of later ones.
+	Routers func() protocol.Routers
 	// Dial opens a link to one, and verifies it.
 	Dial func(context.Context, Router) (net.Conn, error)
 	// Zone is the door's own, whose routers it prefers, or empty.
@@ -46,6 +44,7 @@ type Config struct {
 // Door is safe for concurrent use.
 type Door struct {
 	Config
+	directory directory
 	// trunks is replaced under mu, and read without it.
 	trunks atomic.Pointer[[]*trunk]
 	// active says that a client has sent something since the last tick.
@@ -65,6 +64,7 @@ type Door struct {
 // New returns a door that has no links until it Serves.
 func New(config Config) *Door {
 	d := &Door{Config: config, sessions: map[*session]struct{}{}, homeless: map[*session]struct{}{}, cancelKeys: map[string]*session{}}
+	d.directory.given = config.Routers
 	d.trunks.Store(new([]*trunk))
 	return d
 }
@@ -75,7 +75,7 @@ func (d *Door) Serve(ctx context.Context, listener net.Listener) {
 	defer tasks.Wait()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	d.startLinks(running, &tasks)
+	tasks.Go(func() { d.keepLinks(running, &tasks) })
 	tasks.Go(func() { d.watch(running) })
 	tasks.Go(func() {
 		link.Accept(running, listener, d.Log, func(conn net.Conn) { d.serveClient(running, conn) })

@@ -99,33 +99,24 @@ func secure(ctx context.Context, raw net.Conn, identity *creds.Identity, router 
 	return link.Abrupt(conn), nil
 }
 
-// routersIn follows the folder's topology, so that new routers need no restart. It passes over a file that it can't read.
-func routersIn(dir string, first *topology.Topology) func() []Router {
+// routersIn follows the folder's topology, for a door whose routers have all gone. It passes over a file that it can't read.
+func routersIn(dir string, first *topology.Topology) func() protocol.Routers {
 	type reading struct {
-		routers []Router
+		routers protocol.Routers
 		at      time.Time
 	}
 	var last atomic.Pointer[reading]
-	last.Store(&reading{routersOf(first), time.Now()})
-	return func() []Router {
+	last.Store(&reading{protocol.RoutersOf(first), time.Now()})
+	return func() protocol.Routers {
 		if known := last.Load(); time.Since(known.at) > time.Second {
 			next := &reading{known.routers, time.Now()}
 			if t, err := topology.Read(filepath.Join(dir, topology.File)); err == nil {
-				next.routers = routersOf(t)
+				next.routers = protocol.RoutersOf(t)
 			}
 			last.Store(next)
 		}
 		return last.Load().routers
 	}
-}
-
-func routersOf(t *topology.Topology) (routers []Router) {
-	for _, p := range t.Processes() {
-		if p.Kind == topology.RouterKind {
-			routers = append(routers, Router{Name: p.Name, Zone: t.Zones[p.Zone], Address: p.Address})
-		}
-	}
-	return routers
 }
 
 // maxClients leaves files for links, and for refusing clients.

@@ -50,7 +50,7 @@ func newRig(t *testing.T, cluster *devtest.Cluster) *rig {
 	config, err := door.Load(dir, "", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	routers, dial, dials := config.Routers(), config.Dial, 0
-	config.Routers = func() []door.Router { return routers[:1] }
+	config.Routers = func() protocol.Routers { return protocol.Routers{Version: routers.Version, List: routers.List[:1]} }
 	config.LinksPerZone, config.Dial = 1, func(ctx context.Context, _ door.Router) (net.Conn, error) {
 		dials++
 		conn, err := dial(ctx, routers[dials%len(routers)])

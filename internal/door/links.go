@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
+	"zoneproof/internal/topology"
 )
 
 const (
@@ -30,15 +31,20 @@ type zoneLinks struct {
 	preferred Router
 }
 
-func (d *Door) startLinks(ctx context.Context, tasks *sync.WaitGroup) {
-	zones := map[string]*zoneLinks{}
-	for _, r := range d.Routers() {
-		zones[r.Zone] = &zoneLinks{door: d, zone: r.Zone, taken: map[string]bool{}}
-	}
-	for _, z := range zones {
-		tasks.Go(func() { z.scout(ctx) })
-		for range d.LinksPerZone {
-			tasks.Go(func() { z.keepOne(ctx, tasks) })
+// keepLinks links to each zone, from when it has a router.
+func (d *Door) keepLinks(ctx context.Context, tasks *sync.WaitGroup) {
+	linked := map[string]bool{}
+	for awake := true; awake && len(linked) < topology.Zones; awake = chans.Sleep(ctx, time.Second) {
+		for _, r := range d.directory.list() {
+			if linked[r.Zone] {
+				continue
+			}
+			linked[r.Zone] = true
+			z := &zoneLinks{door: d, zone: r.Zone, taken: map[string]bool{}}
+			tasks.Go(func() { z.scout(ctx) })
+			for range d.LinksPerZone {
+				tasks.Go(func() { z.keepOne(ctx, tasks) })
+			}
 		}
 	}
 }
@@ -66,7 +72,7 @@ func (z *zoneLinks) keepOne(ctx context.Context, tasks *sync.WaitGroup) {
 
 // free lists the zone's routers that have no link. The caller holds mu.
 func (z *zoneLinks) free() []Router {
-	return slices.DeleteFunc(slices.Clone(z.door.Routers()), func(r Router) bool { return r.Zone != z.zone || z.taken[r.Name] })
+	return slices.DeleteFunc(z.door.directory.list(), func(r Router) bool { return r.Zone != z.zone || z.taken[r.Name] })
 }
 
 func (z *zoneLinks) hasSpare() bool {
@@ -131,7 +137,7 @@ func (d *Door) run(ctx context.Context, t *trunk) {
 	defer link.CloseWith(ctx, t.conn)()
 	greeting := time.AfterFunc(greetingTimeout, func() { t.conn.Fail(link.ErrSilent) })
 	t.conn.Ping()
-	t.conn.Fail(t.read(sync.OnceFunc(func() {
+	t.conn.Fail(t.read(&d.directory, sync.OnceFunc(func() {
 		greeting.Stop()
 		d.changeTrunks(func(all []*trunk) []*trunk { return append(all, t) })
 		d.lastFailure.Store(nil)

@@ -77,8 +77,8 @@ func withSessions(t *testing.T, zone string, test func(routers map[string]*fakeR
 	synctest.Test(t, func(t *testing.T) {
 		routers := map[string]*fakeRouter{"a": {}, "b": {}, "c": {}}
 		d := New(Config{
-			Routers: func() []Router {
-				return []Router{{Name: "a", Zone: "a"}, {Name: "b", Zone: "b"}, {Name: "c", Zone: "c"}}
+			Routers: func() protocol.Routers {
+				return protocol.Routers{List: []Router{{Name: "a", Zone: "a"}, {Name: "b", Zone: "b"}, {Name: "c", Zone: "c"}}}
 			},
 			Dial: func(_ context.Context, r Router) (net.Conn, error) { return routers[r.Name].dial(), nil },
 			Zone: zone, LinksPerZone: 1, MaxClients: 30, Log: slog.New(slog.DiscardHandler),

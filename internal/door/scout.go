@@ -60,6 +60,6 @@ func (d *Door) glance(ctx context.Context, r Router) *protocol.Status {
 	}
 	t := newTrunk(r, link.NewShared(conn))
 	defer link.CloseWith(ctx, t.conn)()
-	_ = t.read(cancel) // which that status ends
+	_ = t.read(&d.directory, cancel) // which that status ends
 	return t.status.Load()
 }

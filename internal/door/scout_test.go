@@ -67,8 +67,8 @@ func TestDoorsSpreadOverRoutersThatReturnLate(t *testing.T) {
 		defer running.Wait()
 		defer stop()
 		for range doors {
-			d := New(Config{Routers: func() []Router { return listed }, Dial: dial, LinksPerZone: 1, Log: slog.New(slog.DiscardHandler)})
-			d.startLinks(ctx, &running)
+			d := New(Config{Routers: func() protocol.Routers { return protocol.Routers{List: listed} }, Dial: dial, LinksPerZone: 1, Log: slog.New(slog.DiscardHandler)})
+			running.Go(func() { d.keepLinks(ctx, &running) })
 			running.Go(func() { d.watch(ctx) })
 		}
 		time.Sleep(time.Minute)

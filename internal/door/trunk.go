@@ -45,8 +45,9 @@ func newTrunk(r Router, conn *link.Conn) *trunk {
 }
 
 // read hands out what the router sends, without blocking, until the link ends.
-func (t *trunk) read(greeted func()) error {
+func (t *trunk) read(known *directory, greeted func()) error {
 	var out protocol.Output
+	var asked uint64
 	for {
 		frame, err := t.conn.Receive()
 		if err != nil {
@@ -72,7 +73,13 @@ func (t *trunk) read(greeted func()) error {
 		case protocol.KindStatus:
 			if err = dispatch(frame, t.status.Store); err == nil {
 				greeted()
+				if version := t.status.Load().Topology; version > asked && known.lacks(version) {
+					asked = version
+					t.conn.Send(protocol.KindRouters, version)
+				}
 			}
+		case protocol.KindRouters:
+			err = dispatch(frame, known.learn)
 		default:
 			err = fmt.Errorf("a door takes no message of kind %d", frame.Kind)
 		}

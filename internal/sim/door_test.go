@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/door"
+	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
@@ -27,7 +28,7 @@ func (w *world) startDoor() {
 		routers = append(routers, door.Router{Name: topology.RouterName(i), Zone: zone})
 	}
 	d := door.New(door.Config{
-		Routers: func() []door.Router { return routers }, LinksPerZone: 1, MaxClients: clients, Log: silent,
+		Routers: func() protocol.Routers { return protocol.Routers{List: routers} }, LinksPerZone: 1, MaxClients: clients, Log: silent,
 		Dial: func(ctx context.Context, to door.Router) (net.Conn, error) {
 			r := w.router(topology.Zone(slices.Index(routers, to)))
 			if r.clients.ctx.Err() != nil {

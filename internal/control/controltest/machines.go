@@ -50,19 +50,25 @@ func (s *Site) StartDoor(zone string) (_ string, sessions func(router string) in
 	door.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(s.t, door.Start())
 	s.t.Cleanup(func() { _, _ = door.Process.Kill(), door.Wait() })
+	require.Eventually(s.t, func() bool { _, ready := fetch("http://" + metrics + "/readyz"); return ready }, Patience, tick)
 	through, err := url.Parse(s.URLs[0])
 	require.NoError(s.t, err)
 	through.Host = address
 	return through.String(), func(router string) (count int) {
-		response, err := http.Get("http://" + metrics + "/metrics") //nolint:noctx // a door answers at once
-		if err != nil {
-			return 0
-		}
-		defer func() { _ = response.Body.Close() }()
-		text, _ := io.ReadAll(response.Body)
+		text, _ := fetch("http://" + metrics + "/metrics")
 		if found := regexp.MustCompile(`zoneproof_door_sessions\{router="` + router + `"\} (\d+)`).FindSubmatch(text); found != nil {
 			count, _ = strconv.Atoi(string(found[1]))
 		}
 		return count
 	}
+}
+
+func fetch(url string) (text []byte, ok bool) {
+	response, err := http.Get(url)
+	if err != nil {
+		return nil, false
+	}
+	defer func() { _ = response.Body.Close() }()
+	text, err = io.ReadAll(response.Body)
+	return text, err == nil && response.StatusCode == http.StatusOK
 }

@@ -10,7 +10,6 @@ import (
 	"zoneproof/internal/control"
 	"zoneproof/internal/observe"
 	"zoneproof/internal/router/admin"
-	"zoneproof/internal/topology"
 )
 
 // accountsLife is how long the routers' accounts are reused, however many people watch.

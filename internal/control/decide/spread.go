@@ -19,7 +19,18 @@ type Spreading struct {
 
 // Spread edits next to move seats from machines that are full for their room to those that are not (rule 11).
 // It takes only seats of whole shards, so that each keeps two current copies.
-func (w World) Spread(next *topology.Topology, pace Pace) (s Spreading) {
+func (w World) Spread(next *topology.Topology, pace Pace) Spreading {
+	s := w.beginSpreading(next, pace)
+	if s.First != nil && next.Shards[s.First.Shard].Move != (topology.Move{}) {
+		s.First = nil
+	}
+	if moving(w.Topology)+moving(next) > 0 { // it gets on
+		s.Even, s.Hold = false, ""
+	}
+	return s
+}
+
+func (w World) beginSpreading(next *topology.Topology, pace Pace) (s Spreading) {
 	s.Even = true
 	down := w.ZoneDown()
 	for zone := range topology.Zone(topology.Zones) {
@@ -37,7 +48,6 @@ func (w World) Spread(next *topology.Topology, pace Pace) (s Spreading) {
 			}
 		}
 	}
-	s.Even = s.Even && moving(next) == 0
 	return s
 }
 

@@ -89,6 +89,8 @@ func (d *door) receive(start func(*Lane)) error {
 			err = d.onLane(frame, func(l *Lane) { _ = l.end(func() {}) })
 		case protocol.KindYield:
 			err = d.onLane(frame, func(l *Lane) { l.wanted.Store(true) })
+		case protocol.KindRouters:
+			d.conn.Send(protocol.KindRouters, protocol.RoutersOf(d.doors.Cluster.Topology()))
 		case protocol.KindInputEnd:
 			err = d.onLane(frame, func(l *Lane) { _ = l.change(func() { l.complete = true }) })
 		default:
