@@ -91,7 +91,10 @@ func TestAZoneIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T) {
 	url, _ := s.StartDoor("")
 	controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
 		s.Lose(machinesOf(s, 2)...)
-		s.Await("an instance misses the zone", func(status *api.Status) bool { return !controltest.Whole(status) })
+		require.Eventually(t, func() bool {
+			_, err := s.Client.Change(t.Context(), api.SpreadCommand, false)
+			return err == nil
+		}, controltest.Patience, tick, "etcd and the control plane have leaders again")
 		nodes := addMachine(s, 2, 11, 2)
 		addMachine(s, 2, 13, 0, "--router", "--control")
 		s.Start(members[2], controls[2])
