@@ -53,7 +53,7 @@ func newRig(t *testing.T, cluster *devtest.Cluster) *rig {
 	config.Routers = func() protocol.Routers { return protocol.Routers{Version: routers.Version, List: routers.List[:1]} }
 	config.LinksPerZone, config.Dial = 1, func(ctx context.Context, _ door.Router) (net.Conn, error) {
 		dials++
-		conn, err := dial(ctx, routers[dials%len(routers)])
+		conn, err := dial(ctx, routers.List[dials%len(routers.List)])
 		if err != nil {
 			return nil, err
 		}

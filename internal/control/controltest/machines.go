@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/lab/dev/proctree"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
@@ -48,8 +49,9 @@ func (s *Site) StartDoor(zone string) (_ string, sessions func(router string) in
 	address, metrics := net.JoinHostPort(host, "6431"), net.JoinHostPort(host, "8431")
 	door := exec.Command(s.Binary, "door", "--config", folder, "--zone", zone, "--listen", address, "--metrics", metrics)
 	door.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(s.t, door.Start())
-	s.t.Cleanup(func() { _, _ = door.Process.Kill(), door.Wait() })
+	wait, err := proctree.Start(door, nil)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = door.Process.Kill(); wait() })
 	require.Eventually(s.t, func() bool { _, ready := fetch("http://" + metrics + "/readyz"); return ready }, Patience, tick)
 	through, err := url.Parse(s.URLs[0])
 	require.NoError(s.t, err)
