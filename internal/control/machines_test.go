@@ -128,7 +128,7 @@ func TestAZoneIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T) {
 func TestAReplacedInstanceStops(t *testing.T) {
 	t.Parallel()
 	s := controltest.Start(t, controltest.Options{Shards: 1})
-	zone := slices.IndexFunc(controls, func(name string) bool { return name != s.Await("one is active", controltest.Whole).Instance })
+	zone := (slices.Index(controls, s.Await("one is active", controltest.Whole).Instance) + 1) % len(controls)
 	log := s.LogPath(controls[zone])
 	addMachine(s, topology.Zone(zone), 9, 0, "--control")
 	require.Eventually(t, func() bool { return strings.Contains(dev.LogTail(log, 5), "has been replaced by the one at") }, controltest.Patience, tick)

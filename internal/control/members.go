@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/provision"
@@ -33,7 +33,7 @@ func placeControl(ctx context.Context, l *Leader, placed topology.Control) (any,
 		return nil, err
 	}
 	if len(l.options.Metadata) == 0 {
-		if err := l.replaceMember(ctx, provision.MemberName(index), provision.PeerURL(current.Controls[index]), provision.PeerURL(placed)); err != nil {
+		if err := l.replaceMember(ctx, index, current.Controls[index], placed); err != nil {
 			return nil, fmt.Errorf("replace etcd's member: %w", err)
 		}
 	}
@@ -41,34 +41,42 @@ func placeControl(ctx context.Context, l *Leader, placed topology.Control) (any,
 	return l.Publish(ctx, place)
 }
 
-// replaceMember leaves a member at a peer's URL that has yet to start. etcd itself refuses a change that would cost its quorum.
-func (l *Leader) replaceMember(ctx context.Context, name, oldURL, newURL string) error {
+// replaceMember leaves a member for the placed instance that has yet to start. etcd itself refuses a change that would cost its quorum.
+// It also refuses for some seconds after a member has come or gone, and may answer from before a change, so each step looks again.
+func (l *Leader) replaceMember(ctx context.Context, index int, old, placed topology.Control) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*etcdTimeout)
 	defer cancel()
+	l.client.SetEndpoints(slices.DeleteFunc(l.client.Endpoints(), func(address string) bool { return address == old.Metadata })...)
 	for {
-		list, err := l.client.MemberList(ctx)
-		if err != nil {
-			return err
-		}
-		// A member has a name only once it has started.
-		stale := slices.IndexFunc(list.Members, func(m *etcdserverpb.Member) bool {
-			return m.Name == name || (oldURL != newURL && slices.Contains(m.PeerURLs, oldURL))
-		})
-		switch {
-		case stale >= 0 && len(list.Members) < topology.Zones:
-			return fmt.Errorf("etcd has only %d members", len(list.Members))
-		case stale >= 0:
-			_, err = l.client.MemberRemove(ctx, list.Members[stale].ID)
-		case slices.ContainsFunc(list.Members, func(m *etcdserverpb.Member) bool { return slices.Contains(m.PeerURLs, newURL) }):
-			return nil
-		default:
-			_, err = l.client.MemberAdd(ctx, []string{newURL})
-		}
-		// etcd wants its members to have been in touch for some seconds.
-		if err != nil && (!errors.Is(err, rpctypes.ErrUnhealthy) || !chans.Sleep(ctx, campaignRest)) {
-			return err
+		done, err := l.stepMember(ctx, provision.MemberName(index), provision.PeerURL(old), provision.PeerURL(placed))
+		if done || !chans.Sleep(ctx, campaignRest) {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
+}
+
+func (l *Leader) stepMember(ctx context.Context, name, oldURL, newURL string) (done bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	list, err := l.client.MemberList(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A member has a name only once it has started.
+	stale := slices.IndexFunc(list.Members, func(m *etcdserverpb.Member) bool {
+		return m.Name == name || (oldURL != newURL && slices.Contains(m.PeerURLs, oldURL))
+	})
+	switch {
+	case stale >= 0 && len(list.Members) < topology.Zones:
+		return true, fmt.Errorf("etcd has only %d members", len(list.Members))
+	case stale >= 0:
+		_, err = l.client.MemberRemove(ctx, list.Members[stale].ID)
+	case slices.ContainsFunc(list.Members, func(m *etcdserverpb.Member) bool { return slices.Contains(m.PeerURLs, newURL) }):
+		return true, nil
+	default:
+		_, err = l.client.MemberAdd(ctx, []string{newURL})
+	}
+	return false, err
 }
 
 // leaveIfReplaced stops an instance whose name has gone to another machine. It could else win the election, where no command finds it.
