@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,27 +48,23 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 		Example: "  zoneproof machine add --config cluster/operator --authority cluster/authority --zone a --room 8 --dir new 10.0.1.4",
 		Args:    oneArgument("the machine's address"),
 	}
+	var m newMachine
 	flags := cmd.Flags()
 	loadAuthority := authorityFlag(cmd)
-	dir := flags.String("dir", "", "`folder` to write (required)")
-	zoneName := flags.String("zone", "", "the machine's zone (required)")
-	room := flags.Int("room", 0, "most seats that it may come to hold (required)")
-	port := flags.Uint16("port", 7399, "its host's port; its nodes take the next ones")
-	router := flags.Bool("router", false, "run a router there; doors find it by themselves")
-	routerPort := flags.Uint16("router-port", 6432, "that router's port")
-	control := flags.Bool("control", false, "run its zone's control plane and etcd there, in place of the old ones")
-	controlPort := flags.Uint16("control-port", 7300, "that control plane's port; etcd takes the next two")
+	flags.StringVar(&m.dir, "dir", "", "`folder` to write (required)")
+	flags.StringVar(&m.zone, "zone", "", "the machine's zone (required)")
+	flags.IntVar(&m.room, "room", 0, "most seats that it may come to hold (required)")
+	flags.Uint16Var(&m.port, "port", 7399, "its host's port; its nodes take the next ones")
+	flags.BoolVar(&m.router, "router", false, "run a router there; doors find it by themselves")
+	flags.Uint16Var(&m.routerPort, "router-port", 6432, "that router's port")
+	flags.BoolVar(&m.control, "control", false, "run its zone's control plane and etcd there, in place of the old ones")
+	flags.Uint16Var(&m.controlPort, "control-port", 7300, "that control plane's port; etcd takes the next two")
 	requireFlags(cmd, "dir", "zone", "room")
 	return asOperator(cmd, func(client *api.Client, args []string) error {
-		switch _, err := os.Lstat(*dir); {
-		case *port == 0:
-			return errors.New("--port is 0: name the port that the machine's host will listen on")
-		case *routerPort == 0 || *controlPort == 0 || *controlPort > math.MaxUint16-2:
-			return errors.New("--router-port must be 1 to 65535, and --control-port 1 to 65533")
-		case err == nil && (*router || *control):
-			return fmt.Errorf("%s exists already: name a new folder", *dir)
+		m.host = args[0]
+		if err := m.check(); err != nil {
+			return err
 		}
-		at := func(port uint16) string { return net.JoinHostPort(args[0], strconv.Itoa(int(port))) }
 		authority, err := loadAuthority(client)
 		if err != nil {
 			return err
@@ -76,37 +73,70 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 		if err != nil {
 			return err
 		}
-		added := topology.Machine{Name: provision.MachineName(args[0]), Address: at(*port), Seats: *room}
-		if added.Zone, err = status.Topology.ZoneNamed(*zoneName); err != nil {
+		zone, err := status.Topology.ZoneNamed(m.zone)
+		if err != nil {
 			return err
 		}
 		backups, err := backupsOfNewMachines(cmd.Flag("authority").Value.String(), status.Cluster)
 		if err != nil {
 			return err
 		}
-		t, err := client.Change(cmd.Context(), api.AddMachineCommand, added)
-		if err == nil && *router {
-			t, err = client.Change(cmd.Context(), api.AddRouterCommand, topology.Router{Zone: added.Zone, Address: at(*routerPort), Machine: added.Name})
-		}
-		placed := topology.Control{Zone: added.Zone, Address: at(*controlPort), Metadata: at(*controlPort + 1)}
-		if err == nil && *control {
-			t, err = client.Change(cmd.Context(), api.PlaceControlCommand, placed)
-		}
+		t, err := m.list(cmd.Context(), client, zone)
 		if err != nil {
 			return err
 		}
-		if err = provision.WriteMachine(*dir, t, added.Name, authority); err == nil && backups != nil {
-			err = backups.Write(provision.BackupsOf(*dir))
+		name := provision.MachineName(m.host)
+		if err = provision.WriteMachine(m.dir, t, name, authority); err == nil && backups != nil {
+			err = backups.Write(provision.BackupsOf(m.dir))
 		}
-		if err == nil && *control { // and the operator must find it when it is the active one
-			err = errors.Join(provision.JoinEtcd(*dir, t, slices.Index(t.Controls, placed)), t.Write(filepath.Join(cmd.Flag("config").Value.String(), topology.File)))
+		if err == nil && m.control { // the operator must find it when it is the active one
+			operators := filepath.Join(cmd.Flag("config").Value.String(), topology.File)
+			err = errors.Join(provision.JoinEtcd(m.dir, t, slices.Index(t.Controls, m.controlIn(zone))), t.Write(operators))
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", name, m.dir)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", added.Name, *dir)
-		return nil
+		return err
 	})
+}
+
+// newMachine is what "machine add" was told.
+type newMachine struct {
+	host, zone, dir               string
+	room                          int
+	router, control               bool
+	port, routerPort, controlPort uint16
+}
+
+func (m newMachine) check() error {
+	switch _, err := os.Lstat(m.dir); {
+	case m.port == 0:
+		return errors.New("--port is 0: name the port that the machine's host will listen on")
+	case m.routerPort == 0 || m.controlPort == 0 || m.controlPort > math.MaxUint16-2:
+		return errors.New("--router-port must be 1 to 65535, and --control-port 1 to 65533")
+	case err == nil && (m.router || m.control):
+		return fmt.Errorf("%s exists already: name a new folder", m.dir)
+	}
+	return nil
+}
+
+func (m newMachine) at(port uint16) string { return net.JoinHostPort(m.host, strconv.Itoa(int(port))) }
+
+func (m newMachine) controlIn(zone topology.Zone) topology.Control {
+	return topology.Control{Zone: zone, Address: m.at(m.controlPort), Metadata: m.at(m.controlPort + 1)}
+}
+
+// list returns the topology that has the machine and its processes.
+func (m newMachine) list(ctx context.Context, client *api.Client, zone topology.Zone) (*topology.Topology, error) {
+	name := provision.MachineName(m.host)
+	t, err := client.Change(ctx, api.AddMachineCommand, topology.Machine{Name: name, Zone: zone, Address: m.at(m.port), Seats: m.room})
+	if err == nil && m.router {
+		t, err = client.Change(ctx, api.AddRouterCommand, topology.Router{Zone: zone, Address: m.at(m.routerPort), Machine: name})
+	}
+	if err == nil && m.control {
+		t, err = client.Change(ctx, api.PlaceControlCommand, m.controlIn(zone))
+	}
+	return t, err
 }
 
 // backupsOfNewMachines reads the settings that lie beside the authority's key. They are nil if the cluster makes no backups.

@@ -49,20 +49,24 @@ func TestSpreadingEndsEvenAndMovesNoSeatTwice(t *testing.T) {
 				break
 			}
 		}
-		for _, m := range w.Topology.Machines {
-			require.LessOrEqual(t, w.seatsOn(m.Name), max(m.Seats, len(first.ShardsOn(m))))
-			for _, other := range w.Topology.Machines {
-				if other.Zone == m.Zone && w.seatsOn(other.Name) < other.Seats {
-					require.LessOrEqual(t, w.seatsOn(m.Name)*other.Seats, (w.seatsOn(other.Name)+1)*m.Seats, "%s is fuller than %s", m.Name, other.Name)
-				}
-			}
-		}
-		for _, shard := range w.Topology.Shards {
-			for _, seat := range shard.Seats {
-				require.LessOrEqual(t, seat.Incarnation, uint32(2))
-			}
-		}
+		w.requireEven(t, first)
 	})
+}
+
+func (w *World) requireEven(t require.TestingT, first *topology.Topology) {
+	for _, m := range w.Topology.Machines {
+		require.LessOrEqual(t, w.seatsOn(m.Name), max(m.Seats, len(first.ShardsOn(m))))
+		for _, other := range w.Topology.Machines {
+			if other.Zone == m.Zone && w.seatsOn(other.Name) < other.Seats {
+				require.LessOrEqual(t, w.seatsOn(m.Name)*other.Seats, (w.seatsOn(other.Name)+1)*m.Seats, "%s is fuller than %s", m.Name, other.Name)
+			}
+		}
+	}
+	for _, shard := range w.Topology.Shards {
+		for _, seat := range shard.Seats {
+			require.LessOrEqual(t, seat.Incarnation, uint32(2))
+		}
+	}
 }
 
 func TestSpreadingWaits(t *testing.T) {
