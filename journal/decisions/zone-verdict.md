@@ -20,16 +20,53 @@ A verdict calls `Machine.Disconnected`, as a closed connection does. Both surviv
 lease. A door's move is the same as after its own timer. So no proof has changed. A single lost machine is found by the timers, as before.
 The check in which each seat pinged a zone's routers is gone.
 
+Once both replicas have left a primary in the zone that it reports, a router ends its link to that. Until it did, the longest checkout
+was often one that got 40001 only when the new primary served, after about 165 ms, and so retried behind the whole backlog. In a trace the
+link ended 50 ms before the new primary served. What that gains was not measured on a quiet machine.
+
+## What it gains
+
+Four shards on two cores a zone, at 3,000 requests a second through a door, with data in memory. The builds ran side by side on a quiet
+machine, with 18 cuts each, and before routers ended those links. No connection broke, and no commit's outcome was unknown.
+
+    scripts/time-stalls '--rate 3000' '--only cut-off'
+
+| Longest checkout, ms | Median | Least | Worst | Over 600 |
+|---|---|---|---|---|
+| Before | 592 | 342 | 914 | 8 |
+| **With the verdict** | **402** | 172 | 728 | 3 |
+| And replica reads wait, in half of the clients | 355 | 223 | 887 | 2 |
+| And they wait in all | 385 | 220 | 826 | 3 |
+
+The targets of 300 and 600 are missed. Between faults, the longest checkout mostly took 60 to 200 ms. In 16 of the verdict's 18 cuts it had met 40001 or
+a taken seat, and its last try took 55 to 300 ms. So what is left is the backlog on cold backends, which the longest checkout often meets twice.
+
+**Holding replica reads lost.** [The patch](zone-verdict-reads-wait.patch) holds them for up to 250 ms while a router has over twice its
+usual transactions open on primaries. The means were 409 without it, and 422 and 425 with it. A prototype had gone from 494 to 396 with a
+fixed wait. Our guess at why this doesn't: a held read keeps its connection, and at this rate reads fill a pool of 256 in 100 ms. The patch
+has tests.
+
 ## What a false alarm costs
 
 | Who is wrong | What happens |
 |---|---|
-| One router | Replica reads with no answer yet go to another seat. It ends no link and no block. |
+| One router | Replica reads with no answer yet go to another seat. It ends no block, and no link but to a primary that its replicas have left. |
 | The verdict, while the peers are heard | Nothing |
 | All, since the zone really stopped for a moment | Its primaries fail over, and open transactions there or on its routers get 40001 |
 
 A door moves only sessions whose commits can be looked up, and a primary doesn't evict a router that holds a session's advisory locks.
 Locks on a primary that fails over are lost, as in any failover.
+
+In ten minutes on a machine with 4 to 9 runnable threads a core, no router reported a zone, though checkouts stalled for 12 s. The old
+check, run beside it, made a seat suspect its primary twice. The timers still caused one election, and its primary went home. Such a machine also finds a real loss
+late, since a router excuses the ticks that it is late for: one cut took about 100 ms longer there than a door's own timer. Hours at 80%
+load have not been run.
+
+## What is still left to the timers
+
+- A zone that hears nothing, but still speaks.
+- A lost zone, while half of another's routers are frozen or run release 0.3.1.
+- A zone that has stuttered in the last five minutes, as far as it has earned patience.
 
 ## Traffic
 

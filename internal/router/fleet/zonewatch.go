@@ -18,7 +18,7 @@ import (
 var errZoneSilent = errors.New("its whole zone is silent")
 
 // ZoneWatch is the router's part in finding a lost zone. It tells the other zones' nodes of a silent one, and
-// takes replica reads off that. It does nothing else that a client could notice, since one router may be wrong.
+// takes replica reads off that. One router may be wrong, so it does nothing that a client could notice until the seats agree.
 type ZoneWatch struct {
 	fleet *Fleet
 	// silent is the zone that is reported, or nil.
@@ -94,6 +94,8 @@ func (z *ZoneWatch) tick(late time.Duration) {
 	if was := z.silent.Load(); was != nil {
 		if zone, silent := z.witness.Silent(); !silent || zone != *was {
 			z.withdraw(*was, signs[*was].Heard)
+		} else {
+			z.leaveDeposed(zone)
 		}
 	} else if zone, silent := z.witness.Silent(); silent {
 		z.report(zone)
@@ -148,6 +150,18 @@ func (z *ZoneWatch) report(zone topology.Zone) {
 		l.conn.Verify() // so that the report ends, and no link is left to TCP's ever longer waits
 	}
 	z.fleet.config.Log.Warn("all of a zone's nodes are silent", "zone", z.Silent())
+}
+
+// leaveDeposed ends the links to a silent zone's primaries whose replicas have both left them, as each link's own watch would later.
+// Their transactions are lost anyway. Clients that learn so before the new primary serves have their retries ahead of its backlog.
+func (z *ZoneWatch) leaveDeposed(zone topology.Zone) {
+	for _, l := range z.links[zone] {
+		v := l.shard.view.Load()
+		left := func(seat topology.Zone) bool { return v.links[seat] != nil && v.statuses[seat].Role == wire.Joining }
+		if v.primary == l && left((zone+1)%topology.Zones) && left((zone+2)%topology.Zones) {
+			l.conn.Fail(errZoneSilent)
+		}
+	}
 }
 
 func (z *ZoneWatch) withdraw(zone topology.Zone, heard bool) {

@@ -78,3 +78,19 @@ func TestAClusterAtRestIsNotWatchedClosely(t *testing.T) {
 		require.Equal(t, before, cl.nodes[0][a].linkBytes())
 	})
 }
+
+func TestASilentZonesPrimaryIsLeftOnceBothItsReplicasHaveLeftIt(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, cl *cluster) {
+		cl.use()
+		open, _ := cl.send(wire.Stay)
+		cl.muteZone(b, true)
+		cl.nodes[0][a].become(wire.Status{Role: wire.Joining, Epoch: 2})
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, open.Err())
+		cl.nodes[0][c].become(wire.Status{Role: wire.Joining, Epoch: 2})
+		time.Sleep(15 * time.Millisecond)
+		require.Error(t, open.Err())
+		require.False(t, cl.Shard(0).Led)
+		require.True(t, cl.Shard(1).Led)
+	})
+}
