@@ -71,8 +71,17 @@ func TestTheGuardFollowsAStepInsideAnOpenTransaction(t *testing.T) {
 		requireRefusal(t, "belongs to shard 1", b.exec(insert(moving)))
 		b.must("ROLLBACK")
 	}
-	root.step(m, slice, 0)
+	m = root.step(m, slice, 0)
 	require.Equal(t, "0", b.value(fmt.Sprintf("SELECT zoneproof.shard_of(%d::bigint)", moving)))
+
+	// A shard that has every hash computes none, until it gives one away.
+	for _, owned := range m.Ranges(1) {
+		m = root.step(m, owned, 0)
+	}
+	require.Equal(t, "t", b.value("SELECT zoneproof.owns_every_hash()"))
+	b.must("BEGIN", insert(own), insert(moving))
+	root.step(m, slice, 1)
+	requireRefusal(t, "belongs to shard 1", b.exec(insert(moving)))
 }
 
 func TestARestoreAmidAStepKeepsNoOtherShardsEntriesAndTrustsNone(t *testing.T) {
