@@ -57,7 +57,7 @@ func (l *leg) run(ctx context.Context) error {
 
 // storeParts has several under way, and lists each only after all that came before it.
 func (l *leg) storeParts(ctx context.Context, reader *postgres.BaseReader) error {
-	atOnce := min(cpu.Cores(), store.Writers)
+	atOnce := partsAtOnce(cpu.Cores(), l.Postgres.CacheBytes())
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	own, name, count := l.base.Legs[len(l.base.Legs)-1], l.base.Name, 0
@@ -81,6 +81,15 @@ func (l *leg) storeParts(ctx context.Context, reader *postgres.BaseReader) error
 	}
 	unread := reader.Read(ctx, postgres.Cursor{Path: l.base.Path, Offset: l.base.Offset})
 	return cmp.Or(group.Wait(), unread)
+}
+
+// partsAtOnce keeps them within an eighth of the seat's spare memory, if that is known. With its garbage, each takes four times its size.
+func partsAtOnce(cores int, cacheBytes int64) int {
+	parts := min(cores, store.Writers)
+	if cacheBytes > 0 {
+		parts = min(parts, int(cacheBytes/8/(4*backup.FileBytes)))
+	}
+	return max(parts, 1)
 }
 
 // rest lets each part take half a core while the machine has some to spare. On a full one, they share what a single part would get.
