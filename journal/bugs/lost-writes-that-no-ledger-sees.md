@@ -28,7 +28,7 @@ So the cost is below what that resolves: a look-up for each record, and six syst
 **What stays** is a limit of storage with no checksums. A page has no pin:
 
 - Until the node has read its WAL: some milliseconds after the flush on a primary, and up to half a second on a replica. The kernel would have to write the page out and drop it in that time.
-- Past 256 MB more than `shared_buffers`, which a bulk write can reach, or past the node's limits on locked memory and mappings. The node logs a warning for each such checkpoint.
+- Past 256 MB more than `shared_buffers`, or [less on a small seat](../decisions/cold-shard.md#pins-killed-two-seats-again), which a bulk write can reach, or past the node's limits on locked memory and mappings. The node logs a warning for each such checkpoint.
 - Against another program that writes into the data's files, since that changes the kernel's copy too. Our first test did just that, so it now puts the old page back only if the kernel can drop its own.
 
 **Tests.** `TestWriteThatIsLostBetweenCheckpointsIsNeverReadBack`, `TestManyPinsAreFreedOnceTheDiskHasTheirPages`.

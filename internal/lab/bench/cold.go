@@ -21,7 +21,7 @@ const (
 	// coldRate is the requests a second of the steady load, without --rate.
 	coldRate = 600
 	// leastColdMemory leaves room for the processes of a seat.
-	leastColdMemory = 512 << 20
+	leastColdMemory = 768 << 20
 	// coldLogBytes keeps the change logs from holding the whole load again.
 	coldLogBytes = 256 << 20
 )
