@@ -205,9 +205,10 @@ func TestSessionState(t *testing.T) {
 			"ALTER TABLE t ADD CHECK (n < 15); EXCEPTION WHEN check_violation THEN NULL", // only shard 1 has such a row
 			"IF zoneproof.this_shard() = 1 THEN CREATE ROLE stray; END IF",
 			"IF EXISTS (SELECT FROM t WHERE k = KB) THEN CREATE TABLE stray (); END IF",
-			"CREATE TABLE stray (a int); INSERT INTO stray VALUES (1)",
+			"CREATE TABLE stray (a int); INSERT INTO stray SELECT n FROM t",
+			"INSERT INTO plain SELECT WHERE false; ALTER TABLE t ADD CHECK (n < 15); EXCEPTION WHEN check_violation THEN NULL",
 			"CREATE UNLOGGED TABLE stray ()",
-			"CREATE FUNCTION stray() RETURNS int RETURN 1; PERFORM stray()",
+			"CREATE FUNCTION stray() RETURNS bigint RETURN (SELECT count(*) FROM t); PERFORM stray()",
 		} {
 			assert.Contains(t, c.do(query("DO $$ BEGIN "+body+"; END $$")), "error 0A000", body)
 		}

@@ -61,6 +61,8 @@ Medians in ms, in three alternating runs on 8 cores of a busy machine, with zone
 | `CREATE INDEX` | 179, 139, 150 | 70, 62, 65 |
 | `TRUNCATE` | 166, 136, 152 | 78, 66, 63 |
 
+On two shards, `CREATE TABLE` fell from 281, 275 and 279 to 127, 150 and 121.
+
 **Missed.** The aim was 30 ms. The statement itself takes about 20 in a warm backend, of which `end_ddl` has 9. The commit takes about 40, since it waits for the node's reading: 12 for the names that have effects, 4 for global indexes, and 3 for the routers' catalog.
 Once a database has a function, all DDL replaces every backend, and gains only the 11 ms. Two steps were not built:
 

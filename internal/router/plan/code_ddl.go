@@ -31,6 +31,8 @@ type Piece struct {
 	Settings map[string]string
 	// Sharded says that it has changed a sharded table.
 	Sharded bool
+	// Nested says that it ran under a savepoint, which may be an exception handler's.
+	Nested bool
 }
 
 var (

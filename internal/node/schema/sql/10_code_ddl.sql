@@ -99,8 +99,8 @@ DECLARE
     pieces json;
 BEGIN
     PERFORM zoneproof.require_permit(CASE zoneproof.own_current_query() WHEN 'SELECT zoneproof.take_code_ddl(), zoneproof.defining_settings()' THEN '' END);
-    WITH taken AS (DELETE FROM zoneproof.code_ddl WHERE sharded IS NOT NULL RETURNING *)
-    SELECT coalesce(json_agg(json_build_object('callers', callers, 'settings', settings, 'sharded', sharded) ORDER BY number), '[]') INTO pieces FROM taken;
+    WITH taken AS (DELETE FROM zoneproof.code_ddl WHERE sharded IS NOT NULL RETURNING *, xmin <> pg_current_xact_id()::xid AS nested)
+    SELECT coalesce(json_agg(json_build_object('callers', callers, 'settings', settings, 'sharded', sharded, 'nested', nested) ORDER BY number), '[]') INTO pieces FROM taken;
     IF octet_length(pieces::text) > 32 * 1024 * 1024 THEN
         RAISE program_limit_exceeded USING MESSAGE = 'the DDL that one statement''s code has run takes over 32 MiB, with its call stacks', HINT = 'Split the statement.';
     END IF;

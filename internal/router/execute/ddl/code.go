@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/execute/reference"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -20,6 +21,9 @@ import (
 var takePieces = definingStep("SELECT zoneproof.take_code_ddl(), zoneproof.defining_settings()")
 
 var errOwnSettings = pgmsg.Unsupported("DDL in code that has its own role or standard_conforming_strings is not supported", "Send it as a statement of its own.")
+
+var errHandlerOfDDL = pgmsg.Unsupported("an exception handler cannot catch an error that DDL meets on another shard",
+	"Send the DDL as a statement of its own, and handle its error in the client.")
 
 func definingStep(sql string) wire.Step {
 	return wire.Step{Op: wire.Query, SQL: sql, Flags: wire.DDL | wire.Writes}
@@ -48,7 +52,9 @@ func (s Runner) repeat(p *plan.Plan, at *txn.Place) error {
 	}
 	texts, err := s.Planner.Repeats(s.Scope(), pieces, len(at.Shards) == 1)
 	for i := 0; i < len(texts) && err == nil; i++ {
-		err = s.repeatPiece(at, texts[i], pieces[i].Settings, session)
+		if err = s.repeatPiece(at, texts[i], pieces[i].Settings, session); pieces[i].Nested {
+			err = reference.PastHandler(err, errHandlerOfDDL)
+		}
 	}
 	if err != nil {
 		return err

@@ -64,8 +64,16 @@ func Update(s *executor.Env, p *plan.Plan) (err error) {
 	if txn.IsStale(err) { // the statement can't start over
 		return txn.ErrSchemaChanged
 	}
-	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && p.Has(effect.CatchesCopies) && isCatchable(cause) {
-		return refusalFor(errHandlerOfCopies, cause)
+	if p.Has(effect.CatchesCopies) {
+		return PastHandler(err, errHandlerOfCopies)
+	}
+	return err
+}
+
+// PastHandler takes the outcome of repeating on other shards what code did. It gives a refusal in place of an error that the code might have caught.
+func PastHandler(err error, refusal *pgconn.PgError) error {
+	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && isCatchable(cause) {
+		return refusalFor(refusal, cause)
 	}
 	return err
 }
