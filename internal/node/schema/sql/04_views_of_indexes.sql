@@ -24,11 +24,12 @@ BEGIN
         'Finish the upgrade, or drop the index with zoneproof.drop_global_index.');
 END $$;
 
--- Any role can call this, since an entry too many does no harm. It has no search_path, which would cost more than the insert.
+-- Any role can call this, since an entry too many does no harm if it is well formed.
+-- It has no search_path, which would cost more than the insert.
 CREATE OR REPLACE FUNCTION zoneproof.put_in_outbox(index integer, hash bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-    INSERT INTO zoneproof.outbox VALUES (pg_catalog.pg_current_xact_id(), index,
+    INSERT INTO zoneproof.outbox VALUES (pg_catalog.pg_current_xact_id(), pg_catalog.abs(index),
         pg_catalog.substr(pg_catalog.byteacat(hash, '\x0000000000000000'::pg_catalog.bytea), 1, 8),
         pg_catalog.pg_sequence_last_value('zoneproof.entry_floor'));
     RETURN false;

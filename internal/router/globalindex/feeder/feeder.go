@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -23,6 +24,10 @@ const (
 	leaseRounds = 4
 	// callPatience bounds a call. A shard that takes no entries for stuckAfter has its share left in the outboxes.
 	callPatience, stuckAfter = 5 * time.Second, time.Second
+	// All routers together ask once in probeGap whether a feeder is needed, so that few take over at once. Each asks within longestPause.
+	probeGap, longestPause, probePatience = 50 * time.Millisecond, 3 * time.Second, 500 * time.Millisecond
+	// spareRounds is how long a feeder goes on while it is outranked on every shard that answers.
+	spareRounds = 2
 	// idleLook is how often a router looks for a first such index.
 	idleLook = 250 * time.Millisecond
 )
@@ -30,6 +35,7 @@ const (
 // Cluster is a router's view of the shards.
 type Cluster interface {
 	Map() *owners.Map
+	Topology() *topology.Topology
 	HasAsyncIndex() bool
 	// Ask repeats a call until the shard's primary answers it, or ctx ends.
 	Ask(ctx context.Context, shard int, call wire.Call) (wire.Answer, error)
@@ -46,7 +52,8 @@ func Run(ctx context.Context, c Cluster) {
 		if pause = idleLook; !c.HasAsyncIndex() {
 			continue
 		}
-		if pause = rand.N(3 * roundOf(c.Map())); isNeeded(ctx, c) {
+		routers := time.Duration(max(len(c.Topology().Routers), 1))
+		if pause = rand.N(min(2*routers*probeGap, longestPause)); isNeeded(ctx, c) {
 			(&feeder{cluster: c, rank: rank, results: make(chan func())}).run(ctx)
 		}
 	}
@@ -54,7 +61,7 @@ func Run(ctx context.Context, c Cluster) {
 
 // isNeeded asks one shard.
 func isNeeded(ctx context.Context, c Cluster) bool {
-	ctx, cancel := context.WithTimeout(ctx, shortestRound)
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	answer, err := c.Ask(ctx, rand.N(c.Map().Shards()), wire.Call{ListOutbox: &wire.ListOutbox{}})
 	return err == nil && !answer.Listing.Outranked
@@ -67,9 +74,10 @@ type feeder struct {
 	cargo   cargo
 	links   []*link
 	round   uint64
-	// awaited counts this round's listings that have not come, and needed is the last round in which a shard had no better feeder.
+	// awaited counts this round's listings that have not come.
 	awaited int
-	needed  uint64
+	// needed and outranked are the last rounds in which a shard had no better feeder, and had one.
+	needed, outranked uint64
 
 	calls   sync.WaitGroup
 	results chan func()
@@ -86,7 +94,7 @@ func (f *feeder) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer f.calls.Wait()
 	defer cancel()
-	for f.round = 1; ctx.Err() == nil && f.cluster.HasAsyncIndex() && f.round <= f.needed+2*leaseRounds; f.round++ {
+	for f.round = 1; ctx.Err() == nil && f.cluster.HasAsyncIndex() && f.outranked < f.needed+spareRounds; f.round++ {
 		m := f.cluster.Map()
 		began, length := time.Now(), roundOf(m)
 		for f.cargo.grow(m.Shards()); len(f.links) < m.Shards(); {
@@ -147,7 +155,9 @@ func (f *feeder) list(ctx context.Context, m *owners.Map, lease time.Duration) {
 			if err != nil {
 				return
 			}
-			if f.cargo.load(shard, round, skip, answer.Listing); !answer.Listing.Outranked {
+			if f.cargo.load(shard, round, skip, answer.Listing); answer.Listing.Outranked {
+				f.outranked = f.round
+			} else {
 				f.needed = f.round
 			}
 		})

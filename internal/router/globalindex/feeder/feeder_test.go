@@ -17,6 +17,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -29,8 +30,9 @@ type model struct {
 	m      *owners.Map
 	shards []*modelShard
 	// flaky is the share of calls that are slow, and of those that are lost on the way there or back.
-	flaky float64
-	calls int
+	flaky    float64
+	calls    int
+	topology topology.Topology
 }
 
 type modelShard struct {
@@ -72,6 +74,8 @@ func (c *model) do(work func()) {
 
 func (c *model) Map() (m *owners.Map) { c.do(func() { m = c.m }); return m }
 func (*model) HasAsyncIndex() bool    { return true }
+
+func (c *model) Topology() *topology.Topology { return &c.topology }
 
 func (c *model) write(shard, rows int) {
 	s := c.shards[shard]
@@ -221,20 +225,23 @@ func TestOneOfManyRoutersFeedsAndAnotherTakesOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards, routers = 32, 120
 		c := newModel(t, shards)
+		c.topology.Routers = slices.Grow(c.topology.Routers, routers)[:routers]
 		stopFirst := c.start(1)
 		c.sell(time.Second)
 		defer c.start(routers)()
-		c.sell(time.Second)
+		c.sell(4 * time.Second)
 		stopFirst()
+		c.do(func() { c.calls = 0 })
 		c.sell(time.Second)
 		c.requireFresh(0)
+		c.do(func() { assert.Less(t, c.calls, 2*10*2*shards, "a takeover's calls") })
 
 		c.do(func() { c.shards[0].down = true })
 		c.sell(3 * time.Second)
 		c.do(func() { c.calls = 0 })
 		c.sell(time.Second)
 		c.requireFresh(1)
-		c.do(func() { assert.Less(t, c.calls, 10*2*shards+10*routers, "a second's calls") })
+		c.do(func() { assert.Less(t, c.calls, 10*2*shards+routers, "a second's calls") })
 	})
 }
 
