@@ -5,6 +5,7 @@
 **Cause.** The orders were gathered and passed to one shard as arrays, which the subquery unnested for each buyer.
 
 **Fix.** Where the subquery equates a gathered table's columns with the outer row's, a subquery that runs once hashes the rows into a `jsonb` object of 32,768 buckets. Each outer row unnests only its own bucket, and the conditions still apply to that.
+A table that the subquery joins to such a one gets buckets too, by that one's rows, as a `LATERAL` item. Without that, TPC-C's check of customers' balances read all order lines for each customer, and took over 90 s.
 
 | Option | Verdict |
 |---|---|
@@ -13,6 +14,6 @@
 | Sorted arrays and a binary search | PostgreSQL walks an array of text, or one with a null, to find an element |
 
 **Limits.** The buckets hold text, so a session whose settings print values inexactly scans as before. So does a comparison under an explicit collation other than `"C"`, of two different kinds of time, or of anything but plain columns.
-An `EXISTS` with only equalities is left to PostgreSQL's own hashing.
+A joined table scans as before if it comes first in `FROM`, or the subquery has an outer join. An `EXISTS` with only equalities is left to PostgreSQL's own hashing.
 
 **Test.** `TestManyRows/correlated_subqueries`.

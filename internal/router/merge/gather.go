@@ -134,6 +134,7 @@ func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []F
 
 // tables replaces those of a query's members that are within reach, or are the source of a join.
 func (g *gatherer) tables(members, outer []*member, level *pg.SelectStmt) {
+	lookups := lookupsFor(members, outer, level, g.exists[level])
 	if g.reach == shardedTables {
 		members = planJoins(members, slices.DeleteFunc(slices.Clone(outer), func(m *member) bool { return m.input == nil }), level)
 	}
@@ -150,11 +151,12 @@ func (g *gatherer) tables(members, outer []*member, level *pg.SelectStmt) {
 		}
 		m.input = &input{early: true, compile: func() (*step, []column, error) { return c.table(m, whole) }}
 		m.rows = c.newInput(m.input)
-		rows := m.rows
-		if narrowed := lookupFor(m, outer, level, g.exists[level]); narrowed != nil {
+		rows, narrowed := m.rows, lookups[m]
+		if narrowed != nil {
 			rows = c.newInput(&input{lookup: narrowed})
 		}
 		m.item.Node = subquery(newSelect([]*pg.Node{star()}, rows), m.alias).GetNode()
+		m.item.GetRangeSubselect().Lateral = narrowed != nil && narrowed.lateral
 		g.changed = true
 	}
 }

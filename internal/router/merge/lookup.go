@@ -22,11 +22,34 @@ const buckets = 1 << 15
 type lookup struct {
 	member *member
 	join   *join
+	// lateral says that the other row is that of an earlier item of the same FROM.
+	lateral bool
+}
+
+// lookupsFor takes a query's members in their order. One that joins an earlier one with a lookup gets its own
+// by that, or each run would read all of it. Only inner joins surely allow LATERAL.
+func lookupsFor(members, around []*member, level *pg.SelectStmt, exists bool) map[*member]*lookup {
+	if len(around) == 0 {
+		return nil
+	}
+	lookups := map[*member]*lookup{}
+	inner := !slices.ContainsFunc(find[*pg.JoinExpr](level), func(j *pg.JoinExpr) bool { return j.GetJointype() != pg.JoinType_JOIN_INNER })
+	for i, m := range members {
+		joins := joiner{outer: around, bareNames: !mergesColumns(level), equalities: map[*pg.Node][]joinedColumns{}}.joinsOf(m)
+		best := lookupFor(m, joins, around, level, exists)
+		for _, earlier := range members[:i] {
+			found := joins[earlier]
+			if inner && found != nil && earlier.sharded && lookups[earlier] != nil && (best == nil || len(found.own) > len(best.join.own)) {
+				best = &lookup{m, found, true}
+			}
+		}
+		lookups[m] = best
+	}
+	return lookups
 }
 
 // lookupFor returns nil unless a member must equal an outer one in some column.
-func lookupFor(m *member, around []*member, level *pg.SelectStmt, exists bool) *lookup {
-	joins := joiner{outer: around, bareNames: !mergesColumns(level), equalities: map[*pg.Node][]joinedColumns{}}.joinsOf(m)
+func lookupFor(m *member, joins map[*member]*join, around []*member, level *pg.SelectStmt, exists bool) *lookup {
 	for _, outer := range around {
 		found := joins[outer]
 		if found == nil {
@@ -38,7 +61,7 @@ func lookupFor(m *member, around []*member, level *pg.SelectStmt, exists bool) *
 			return qualifier != outer.alias
 		})
 		if !exists || len(uses) > len(found.own) {
-			return &lookup{m, found}
+			return &lookup{m, found, false}
 		}
 	}
 	return nil
