@@ -61,6 +61,8 @@ func NewLookups(r Reader, counts *snapshot.Counts) Lookups { return Lookups{read
 type attempt struct {
 	// open says that the statement may make any, and replica that it reads replicas.
 	open, replica bool
+	// repeated says that an earlier one has proved too narrow.
+	repeated bool
 	// since is the tick of the commit counts from before the first.
 	since snapshot.Tick
 	made  []lookup
@@ -82,7 +84,7 @@ type lookup struct {
 func (l *Lookups) With(replica bool, start func() error) error {
 	defer func(outer attempt) { l.attempt = outer }(l.attempt)
 	for tries, startOver := 1, l.reader.Mark(); ; tries++ {
-		l.attempt = attempt{open: tries <= maxLookups && !l.reader.Wide(), replica: replica && !l.reader.OnPrimaries()}
+		l.attempt = attempt{open: tries <= maxLookups && !l.reader.Wide(), replica: replica && !l.reader.OnPrimaries(), repeated: tries > 1}
 		if err := start(); !l.grew || !startOver() {
 			return err
 		}
@@ -130,7 +132,9 @@ func (l *Lookups) Find(values []wire.Value, async bool) ([]int, error) {
 // entries of rows that the token covers, or that the session has seen.
 func (l *Lookups) searchFor(values []wire.Value, async bool) (_ wire.FindEntries, own []int) {
 	if async {
-		return wire.FindEntries{Values: values, Primary: true, Async: l.reader.Demand()}, nil
+		demand := l.reader.Demand()
+		demand.Everything = demand.Everything || l.repeated // the same watermarks would fail again
+		return wire.FindEntries{Values: values, Primary: true, Async: demand}, nil
 	}
 	if own, others := l.reader.Unsettled(); l.replica && len(own) <= maxTokenShards && !others {
 		return wire.FindEntries{Values: values}, own

@@ -32,7 +32,7 @@ func TestAnAsynchronousIndex(t *testing.T) {
 	s.await("the older row is found by the index", func() bool { return reader.route(buyer) == "Route: shard 1" })
 	require.Equal(t, s.must("EXPLAIN SELECT * FROM sold")[:len(s.route(buyer))], s.route(buyer), "primaries ask every shard")
 
-	for _, scene := range []func(*stage){outlivesAStuckKeeper, drainsALargeWrite, isSwept, isDumped, holdsThroughFaults, changesItsKind} {
+	for _, scene := range []func(*stage){outlivesAStuckKeeper, showsTransfersWhole, drainsALargeWrite, isSwept, isDumped, holdsThroughFaults, changesItsKind} {
 		scene(s)
 	}
 }
@@ -66,6 +66,25 @@ func outlivesAStuckKeeper(s *stage) {
 	s.awaitNarrow(0, 1, 3)
 	lock.must("ROLLBACK")
 	s.awaitEmptyOutboxes()
+}
+
+func showsTransfersWhole(s *stage) {
+	s.t.Log("a lookup sees all of a commit across shards that has just stored or changed a row")
+	for round := range 12 {
+		first, buyer := s.awaitNarrow(0, round%shards, 2)
+		second, reader := s.pick((round+1)%shards), s.connect(round%3, fromReplica)
+		store := fmt.Sprintf("INSERT INTO sold VALUES (%d, %d)", second, buyer)
+		if round%2 == 0 {
+			s.must("%s", store)
+			store = ""
+		}
+		s.must("%s; UPDATE sold SET paid = CASE k WHEN %d THEN 1 ELSE -1 END WHERE k IN (%[2]d, %d)", store, first, second)
+		s.await("the commit shows", func() bool {
+			paid := reader.must("SELECT paid FROM sold WHERE buyer = %d ORDER BY 1", buyer)
+			require.Contains(s.t, []string{"0", "0\n0", "-1\n1"}, paid)
+			return paid == "-1\n1"
+		})
+	}
 }
 
 func drainsALargeWrite(s *stage) {

@@ -2,6 +2,7 @@ package vouch
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +67,41 @@ func loseEntries(t *testing.T, withTheIndex bool) {
 	c.await("SELECT zoneproof.global_index('t', 'buyer')")
 	c.awaitAdvice("^$")
 	requireAllFound()
+}
+
+// Shard 0 loses entries that shard 1's outbox has forgotten. It also gives its positions again, and a token must not take those for fed.
+func TestAnAsynchronousIndexMissesNoRowAfterAVouch(t *testing.T) {
+	t.Parallel()
+	const rows = 20
+	c := startCluster(t, 2)
+	c.await("ALTER TABLE t ADD IF NOT EXISTS buyer bigint")
+	c.await("SELECT zoneproof.global_index('t', 'buyer', async => true)")
+	conn := c.Connect(0)
+	var keys [2][]int64
+	for shard := range keys {
+		require.NoError(t, conn.QueryRow(t.Context(), "SELECT array_agg(k) FROM generate_series(1, 200) k WHERE zoneproof.shard_of(k) = $1", shard).Scan(&keys[shard]))
+	}
+	const store = "INSERT INTO t VALUES (%d, %[1]d + 1000) ON CONFLICT DO NOTHING"
+	c.vouchPast("zoneproof.global_indexes WHERE filled", func(c *cluster) {
+		for _, k := range keys[1][:rows] {
+			c.await(fmt.Sprintf(store, k))
+		}
+		require.Eventually(t, func() bool { return c.beneath(c.Primary(1), "SELECT 1 / (count(*) = 0)::int FROM zoneproof.outbox") == nil }, patience, tick)
+	})
+	c.await("SELECT count(*) FROM t")
+	c.Steady()
+	time.Sleep(5 * time.Second) // which a replica may lack
+	conn = c.Connect(0)
+	_, err := conn.Exec(t.Context(), "SET zoneproof.read_from = 'replica'")
+	require.NoError(t, err)
+	for _, k := range slices.Concat(keys[1][:rows], keys[0][:rows]) {
+		if slices.Contains(keys[0], k) {
+			_, err := conn.Exec(t.Context(), fmt.Sprintf(store, k))
+			require.NoError(t, err)
+		}
+		var found int64
+		require.NoError(t, conn.QueryRow(t.Context(), "SELECT k FROM t WHERE buyer = $1", k+1000).Scan(&found), k)
+	}
 }
 
 // Shard 0 loses the entries of ids that are safe on shard 1, and must not take them for free. It also gets back an id that shard 1 has since used, and loses a buyer.

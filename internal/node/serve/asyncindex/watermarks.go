@@ -114,7 +114,7 @@ type Lookup struct {
 	Kept func(owners.Tenure) bool
 }
 
-// Behind lists the shards whose rows a search that begins afterwards might miss, and gives the greatest age of the others' watermarks.
+// Behind lists the shards whose rows a search that begins afterwards might miss, and how long before the call the others' watermarks were.
 func (w *Watermarks) Behind(ctx context.Context, l *Lookup) (behind []int, lag time.Duration) {
 	for arrived := now(); ; {
 		behind, lag, raised := w.behind(l, arrived)
@@ -146,7 +146,7 @@ func (w *Watermarks) behind(l *Lookup, arrived instant) (behind []int, lag time.
 		if shard >= len(marks) || short[shard] || present.since(marks[shard].at) >= stalest || everything && marks[shard].at.boot <= arrived.boot {
 			behind = append(behind, shard)
 		} else {
-			lag = max(lag, present.since(marks[shard].at))
+			lag = max(lag, arrived.since(marks[shard].at))
 		}
 	}
 	return behind, lag, w.raised
