@@ -32,7 +32,7 @@ func TestAnAsynchronousIndex(t *testing.T) {
 	s.await("the older row is found by the index", func() bool { return reader.route(buyer) == "Route: shard 1" })
 	require.Equal(t, s.must("EXPLAIN SELECT * FROM sold")[:len(s.route(buyer))], s.route(buyer), "primaries ask every shard")
 
-	for _, scene := range []func(*stage){outlivesAStuckKeeper, showsTransfersWhole, drainsALargeWrite, isSwept, isDumped, holdsThroughFaults, changesItsKind} {
+	for _, scene := range []func(*stage){outlivesAStuckKeeper, drainsALargeWrite, isSwept, showsTransfersWhole, isDumped, holdsThroughFaults, changesItsKind} {
 		scene(s)
 	}
 }
