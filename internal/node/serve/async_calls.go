@@ -44,7 +44,8 @@ func (s *Server) takeDelivery(ctx context.Context, d *duty.Duty, call *wire.Call
 		}
 	}
 	if err == nil {
-		answer.Receipt = s.keeper.feeds.Of(d.Primary).Watermarks.Raise(call.Tenure, call.Deliver.Watermarks)
+		marks := s.keeper.feeds.Of(d.Primary).Watermarks
+		answer.Receipt, answer.LookedUp = marks.Raise(call.Tenure, call.Deliver.Watermarks), marks.LookedUp()
 	}
 	return answer, err
 }

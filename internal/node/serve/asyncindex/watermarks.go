@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -49,6 +50,8 @@ type watermark struct {
 
 // Watermarks are a primary's, one for each shard.
 type Watermarks struct {
+	lookedUp atomic.Bool
+
 	mu sync.Mutex
 	// They hold for the hashes that its own shard had in this tenure.
 	tenure owners.Tenure
@@ -116,6 +119,7 @@ type Lookup struct {
 
 // Behind lists the shards whose rows a search that begins afterwards might miss, and how long before the call the others' watermarks were.
 func (w *Watermarks) Behind(ctx context.Context, l *Lookup) (behind []int, lag time.Duration) {
+	w.lookedUp.Store(true)
 	for arrived := now(); ; {
 		behind, lag, raised := w.behind(l, arrived)
 		left := patience - now().since(arrived)
@@ -124,6 +128,9 @@ func (w *Watermarks) Behind(ctx context.Context, l *Lookup) (behind []int, lag t
 		}
 	}
 }
+
+// LookedUp reports whether Behind has been called since its own last call.
+func (w *Watermarks) LookedUp() bool { return w.lookedUp.Swap(false) }
 
 func (w *Watermarks) behind(l *Lookup, arrived instant) (behind []int, lag time.Duration, raised <-chan struct{}) {
 	w.mu.Lock()

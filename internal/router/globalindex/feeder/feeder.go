@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -20,6 +21,8 @@ import (
 const (
 	// A round lasts shortestRound, or longer in a cluster so large that it would take too much of a router.
 	shortestRound, roundPerShard = 100 * time.Millisecond, 390 * time.Microsecond
+	// Rounds last idleRound once there has been no entry and no lookup for idleAfter.
+	idleRound, idleAfter = 500 * time.Millisecond, 10 * time.Second
 	// leaseRounds may pass before another router takes over.
 	leaseRounds = 4
 	// callPatience bounds a call. A shard that takes no entries for stuckAfter has its share left in the outboxes.
@@ -54,7 +57,7 @@ func Run(ctx context.Context, c Cluster) {
 		}
 		routers := time.Duration(max(len(c.Topology().Routers), 1))
 		if pause = rand.N(min(2*routers*probeGap, longestPause)); isNeeded(ctx, c) {
-			(&feeder{cluster: c, rank: rank, results: make(chan func())}).run(ctx)
+			(&feeder{cluster: c, rank: rank, used: time.Now(), results: make(chan func())}).run(ctx)
 		}
 	}
 }
@@ -78,6 +81,8 @@ type feeder struct {
 	awaited int
 	// needed and outranked are the last rounds in which a shard had no better feeder, and had one.
 	needed, outranked uint64
+	// used is when it last heard of an entry or a lookup.
+	used time.Time
 
 	calls   sync.WaitGroup
 	results chan func()
@@ -97,13 +102,16 @@ func (f *feeder) run(ctx context.Context) {
 	for f.round = 1; ctx.Err() == nil && f.cluster.HasAsyncIndex() && f.outranked < f.needed+spareRounds; f.round++ {
 		m := f.cluster.Map()
 		began, length := time.Now(), roundOf(m)
+		idle := func() bool { return time.Since(f.used) > idleAfter }
+		longest := terse.Choose(idle(), max(length, idleRound), length)
 		for f.cargo.grow(m.Shards()); len(f.links) < m.Shards(); {
 			f.links = append(f.links, new(link))
 		}
-		f.list(ctx, m, leaseRounds*length)
+		f.list(ctx, m, leaseRounds*longest)
 		f.takeResults(ctx, began.Add(length/2), func() bool { return f.awaited == 0 })
 		f.deliver(ctx, m)
 		f.takeResults(ctx, began.Add(length), func() bool { return false })
+		f.takeResults(ctx, began.Add(longest), func() bool { return !idle() })
 	}
 }
 
@@ -155,6 +163,9 @@ func (f *feeder) list(ctx context.Context, m *owners.Map, lease time.Duration) {
 			if err != nil {
 				return
 			}
+			if len(answer.Listing.Rows) > 0 {
+				f.used = time.Now()
+			}
 			if f.cargo.load(shard, round, skip, answer.Listing); answer.Listing.Outranked {
 				f.outranked = f.round
 			} else {
@@ -177,6 +188,9 @@ func (f *feeder) deliver(ctx context.Context, m *owners.Map) {
 			if l.delivering = false; err == nil {
 				l.undelivered = time.Time{}
 				f.cargo.delivered(shard, d, f.round, answer.Receipt)
+			}
+			if answer.LookedUp {
+				f.used = time.Now()
 			}
 		})
 	}

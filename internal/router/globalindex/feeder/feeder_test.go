@@ -242,6 +242,13 @@ func TestOneOfManyRoutersFeedsAndAnotherTakesOver(t *testing.T) {
 		c.sell(time.Second)
 		c.requireFresh(1)
 		c.do(func() { assert.Less(t, c.calls, 10*2*shards+routers, "a second's calls") })
+
+		time.Sleep(2 * idleAfter)
+		c.do(func() { c.calls = 0 })
+		time.Sleep(time.Second)
+		c.do(func() { assert.Less(t, c.calls, 3*2*shards+routers, "an idle second's calls") })
+		c.sell(time.Second)
+		c.requireFresh(1)
 	})
 }
 
