@@ -61,3 +61,41 @@ those watermarks. That covers the commit's own rows, and also older rows that it
 **6. Nobody else uses it.** The index is never `ready`, in the catalog or in the search that release 0.3.1 calls. A unique constraint makes it an ordinary one, in the transaction that reports all its rows' entries.
 
 A lookup on primaries must hear from wherever each acknowledged write has been, so it asks every shard. It could instead wait two rounds after its snapshots, but it would hold backends and locks meanwhile.
+
+## Measurements
+
+These are sales through a door, on six cores of a machine that other work kept at a load of over 100. The kinds took turns on one cluster, except in the last two rows.
+
+| | Synchronous | Asynchronous |
+|---|---|---|
+| All three seats of one shard in six are frozen for 1 s. The longest checkout of the other five, ms | 1,215, 1,187, 1,133, 1,270, 1,162 | 3,144, 152, 140, 132, 103 |
+| Two shards, 2,500 requests a second each. CPU for a request, µs | 915, 941, 964 | 880, 903, 920 |
+| The median checkout in those, ms | 17, 27, 32 | 17, 11, 18 |
+| The median lookup, and its p99, ms | 9, 12, 15; 43, 45, 59 | 13, 9, 12; 59, 34, 51 |
+| Eight shards, 300 a second each. The p99 of all read-backs, of which a tenth are lookups, ms | 78, 71, 105 | 205, 209, 204 |
+| A frozen zone of three shards. The longest checkout, ms | 285, 283, 252, 511, 1,241, 506 | 381, 267, 197, 405, 1,069, 494, 647, 455, 278 |
+| The [uneven fleet](uneven.md) loses a zone. The same, on eight overloaded cores | 9,966, 1,326, 1,080, 1,110, 1,390, 1,618 | 13,990, 1,132, 2,981, 1,979, 3,143, 1,762 |
+
+**A stalled shard no longer stalls the others.** The one run of 3,144 ms was a new cluster's first sale, whose median was 960 ms. Another first sale gave 132.
+
+**It saves 4% of the CPU, not the 11% of the prototype,** which kept nothing durable. The outbox's row is inserted, deleted, replayed and decoded. A round also costs each shard three statements
+and two passes of the gate, whatever it carries. So at 375 requests a second for each of eight shards the kinds cost the same, 1,362 to 1,557 µs against 1,411 to 1,612.
+
+**A zone's loss is no shorter.** The longest checkout is one whose own shard fails over, and both of its shards did that at the same time. On the uneven fleet the asynchronous kind was worse in five runs of six, and no cause was found.
+That fleet has 40 entries a second for each shard, where rounds may cost a starved machine more than they save. In four more runs it gave 874 and 739 against 4,209 and 774. This needs an answer from separate machines.
+
+**Lookups pay.** One whose session has just used more than four shards waits for a round, and holds its connection meanwhile. With pooled connections on many shards that is nearly every lookup.
+The row of eight shards was measured when a token that had met a commit always waited two rounds.
+
+**At 256 shards,** `BenchmarkRound` does a feeder's work for 18,000 entries in 48 ms of that busy machine, and sends 2 MB. That is half a core of one router, without its network. No cluster of that size has run it.
+
+## What was wrong at first
+
+- Each router asked every 150 ms whether a feeder was needed. By arithmetic a dozen of 120 would have taken over at once, just as a zone was lost. They now share twenty such questions a second.
+- A lookup that met a commit across shards tried the same watermarks three times, and then asked every shard. It now waits for newer ones.
+- Ten rounds a second about doubled an idle shard's CPU. An unused index now gets two.
+
+## Limits
+
+A shard that gives no listing for 4 s is asked by every lookup, which nothing that is fed later can avoid. While a keeper takes no entries, each listing still reads past its share of the outbox, so hours of that
+would make the watermarks late for all.

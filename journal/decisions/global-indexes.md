@@ -1,5 +1,7 @@
 # Global indexes
 
+An index can now also be [fed after the commit](async-indexes.md).
+
 ## The problem
 
 Orders are sharded by event, but each buyer asks for their own. On 256 shards and 32 cores, 60 such queries a second took a sale from 42% to 75% of the cores,
