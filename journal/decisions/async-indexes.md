@@ -82,7 +82,7 @@ These are sales through a door, on six cores of a machine that other work kept a
 and two passes of the gate, whatever it carries. So at 375 requests a second for each of eight shards the kinds cost the same, 1,362 to 1,557 µs against 1,411 to 1,612.
 
 **A zone's loss is no shorter.** The longest checkout is one whose own shard fails over, and both of its shards did that at the same time. On the uneven fleet the asynchronous kind was worse in five runs of six, and no cause was found.
-That fleet has 40 entries a second for each shard, where rounds may cost a starved machine more than they save. In four more runs it gave 874 and 739 against 4,209 and 774. This needs an answer from separate machines.
+That fleet has 40 entries a second for each shard, where rounds may cost a starved machine more than they save. In two more pairs, the synchronous kind gave 874 and 739, and the other 4,209 and 774. This needs an answer from separate machines.
 
 **Lookups pay.** One whose session has just used more than four shards waits for a round, and holds its connection meanwhile. With pooled connections on many shards that is nearly every lookup.
 The row of eight shards was measured when a token that had met a commit always waited two rounds.

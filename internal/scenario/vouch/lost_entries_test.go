@@ -86,7 +86,9 @@ func TestAnAsynchronousIndexMissesNoRowAfterAVouch(t *testing.T) {
 		for _, k := range keys[1][:rows] {
 			c.await(fmt.Sprintf(store, k))
 		}
-		require.Eventually(t, func() bool { return c.beneath(c.Primary(1), "SELECT 1 / (count(*) = 0)::int FROM zoneproof.outbox") == nil }, patience, tick)
+		require.Eventually(t, func() bool {
+			return c.beneath(c.Primary(1), "SELECT 1 / (count(*) = 0)::int FROM zoneproof.outbox") == nil
+		}, patience, tick)
 	})
 	c.await("SELECT count(*) FROM t")
 	c.Steady()

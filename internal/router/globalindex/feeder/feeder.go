@@ -55,8 +55,8 @@ func Run(ctx context.Context, c Cluster) {
 		if pause = idleLook; !c.HasAsyncIndex() {
 			continue
 		}
-		routers := time.Duration(max(len(c.Topology().Routers), 1))
-		if pause = rand.N(min(2*routers*probeGap, longestPause)); isNeeded(ctx, c) {
+		routers := max(len(c.Topology().Routers), 1)
+		if pause = rand.N(min(time.Duration(2*routers)*probeGap, longestPause)); isNeeded(ctx, c) {
 			(&feeder{cluster: c, rank: rank, used: time.Now(), results: make(chan func())}).run(ctx)
 		}
 	}
