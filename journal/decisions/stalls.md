@@ -280,6 +280,7 @@ The slowest detections had one replica suspect the primary about 120 ms after th
 ## What did not help
 
 - [Replaying open transactions](replay.md).
+- Letting a retry keep its place by its key. [What follows the vote](after-the-vote.md) has that, and a later timeline.
 - Keeping a quarter of a key's places for transactions that open differently, so that seats would not queue behind the counter. Frozen
   zones stalled for 321 to 428 ms with it and 291 to 523 ms without, so it was dropped.
 - Pacing a copy by the primary's spare CPU, and writing it out as it comes, made no difference that we could see with a machine for each seat: a p99

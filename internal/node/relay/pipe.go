@@ -178,7 +178,7 @@ type tracker struct {
 // It calls each, if not nil, with every such end.
 func (t *tracker) take(m message, each func(wal.LSN)) (last wal.LSN, err error) {
 	if m[0] == typeCopyBoth {
-		t.scanner = nil // each timeline is streamed from the start of a segment
+		t.scanner = nil // each timeline is streamed from the start of a page
 	}
 	if !m.isCopy(copyWAL, dataAt) {
 		return 0, nil

@@ -19,25 +19,33 @@ import (
 
 func TestAStreamStartsNoLaterThanTheLogsLastSegment(t *testing.T) {
 	const last = wal.LSN(5 * wal.SegmentBytes)
-	startAt := func(at wal.LSN) *pgproto3.Query {
-		return &pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s TIMELINE 3", at)}
+	const page, held = last + 3*8192, last + 3*8192 + 800
+	startAt := func(at wal.LSN, timeline int) *pgproto3.Query {
+		return &pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %s TIMELINE %d", at, timeline)}
 	}
-	for _, asked := range []wal.LSN{last - wal.SegmentBytes, last, last + wal.SegmentBytes, last + 4096*wal.SegmentBytes} {
+	holds := func(end wal.Position) (bool, error) { return end == wal.Position{Epoch: 4, LSN: held}, nil }
+	for _, c := range []struct {
+		timeline    int
+		asked, want wal.LSN
+	}{
+		{3, last - wal.SegmentBytes, last - wal.SegmentBytes}, {3, last, last}, {3, last + wal.SegmentBytes, last}, {3, last + 4096*wal.SegmentBytes, last},
+		{4, last - wal.SegmentBytes, last - wal.SegmentBytes}, {4, last, page}, {4, last + wal.SegmentBytes, page},
+	} {
 		local, walreceiver, err := socketPair()
 		require.NoError(t, err)
 		remote, walsender := net.Pipe()
 		ended := make(chan error, 1)
-		go func() { ended <- (&Receiver{Held: last + 800}).Run(t.Context(), remote, local.(*net.UnixConn)) }()
+		go func() { ended <- (&Receiver{Held: held, Holds: holds}).Run(t.Context(), remote, local.(*net.UnixConn)) }()
 
 		replica, primary := pgproto3.NewFrontend(walreceiver, walreceiver), pgproto3.NewBackend(walsender, walsender)
 		replica.Send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"replication": "true"}})
-		replica.Send(startAt(asked))
+		replica.Send(startAt(c.asked, c.timeline))
 		require.NoError(t, replica.Flush())
 		_, err = primary.ReceiveStartupMessage()
 		require.NoError(t, err)
 		got, err := primary.Receive()
 		require.NoError(t, err)
-		require.Equal(t, startAt(min(asked, last)), got)
+		require.Equal(t, startAt(c.want, c.timeline), got)
 
 		require.NoError(t, walreceiver.Close())
 		require.ErrorIs(t, <-ended, ErrRestarted)

@@ -30,7 +30,7 @@ type advice struct {
 }
 
 func (s *Server) pollAdvice(d *duty.Duty) error {
-	if d.Primary == nil || !s.migrated(d) {
+	if d.Primary == nil || !s.migrated(d) || s.meetsBacklog(d) {
 		return nil
 	}
 	now := advice{run: d.Postgres, version: s.version.Load()}

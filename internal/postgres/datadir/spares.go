@@ -32,12 +32,7 @@ func (d Dir) makeSegments(content string, names ...string) (made []string, err e
 	var drafting errgroup.Group
 	for _, name := range names {
 		defer func() { _ = d.ws.Remove(draftOf(name)) }() // so does the next use of its name
-		drafting.Go(func() error {
-			if err := d.ws.Remove(draftOf(name)); err != nil { // it may be a link to a segment in use
-				return err
-			}
-			return errors.Join(d.ws.WriteFile(draftOf(name), content), workspace.Sync(d.ws.Path(draftOf(name))))
-		})
+		drafting.Go(func() error { return d.draftSegment(draftOf(name), content) })
 	}
 	if err := drafting.Wait(); err != nil {
 		return nil, err
@@ -53,6 +48,13 @@ func (d Dir) makeSegments(content string, names ...string) (made []string, err e
 		return nil, errors.Join(err, d.removeSegments(made))
 	}
 	return made, nil
+}
+
+func (d Dir) draftSegment(draft, content string) error {
+	if err := d.ws.Remove(draft); err != nil { // it may be a link to a segment in use
+		return err
+	}
+	return errors.Join(d.ws.WriteFile(draft, content), workspace.Sync(d.ws.Path(draft)))
 }
 
 // outlastRivals waits until a restartpoint can no longer replace a segment that exists with a blank one. PostgreSQL

@@ -36,7 +36,7 @@ func (d Dir) KnowsOf(epoch wal.Epoch) bool {
 // Announce writes the history of an epoch that begins where this standby's log ends.
 // Its next walreceiver then asks for that timeline at once, rather than fetch the
 // file, and the rest of the old timeline only to be told that there is none.
-// It calls written once PostgreSQL can read the file. No WAL of the epoch may be
+// It calls written once PostgreSQL can read the file, and then syncs the folder. No WAL of the epoch may be
 // relayed until it returns.
 func (d Dir) Announce(epoch wal.Epoch, fork wal.Position, written func()) error {
 	history, err := wal.Dir(d.WALDir()).History(fork.Epoch)
@@ -57,6 +57,11 @@ func (d Dir) Announce(epoch wal.Epoch, fork wal.Position, written func()) error 
 	}
 	written()
 	return errors.Join(workspace.Sync(name), workspace.Sync(d.WALDir()))
+}
+
+// HasBegun reports whether a promotion at an LSN has made its epoch's first segment.
+func (d Dir) HasBegun(epoch wal.Epoch, at wal.LSN) bool {
+	return d.ws.Exists(filepath.Join(d.walName(), wal.SegmentName(epoch, at)))
 }
 
 // filesAfter lists the segments and history files of later epochs, the latest first.
