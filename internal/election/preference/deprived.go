@@ -35,6 +35,9 @@ func (a *Advisor) refuge() Seat {
 	return best
 }
 
+// Deprived says that the leader should move for that reason.
+func (a *Advisor) Deprived() bool { return a.refuge() != nobody }
+
 // lapse is a time when a machine was too short of cores to lead. Any machine looks well once the load has gone.
 type lapse struct {
 	// work is the most that the shard had then, in cores.

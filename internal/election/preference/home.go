@@ -120,7 +120,7 @@ func (a *Advisor) settle(elapsed time.Duration) {
 		s.unscrubbed = 0
 	}
 	s.cramped = accrue(s.cramped, elapsed, a.roomierSeat() != nobody)
-	s.deprived = accrue(s.deprived, elapsed, a.refuge() != nobody)
+	s.deprived = accrue(s.deprived, elapsed, a.Deprived())
 }
 
 // accrue counts the time for which something has held, less twice that for which it has not.

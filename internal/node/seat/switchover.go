@@ -66,12 +66,16 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 }
 
 func (s *Seat) carryOut(ctx context.Context, p *primary, plan plan, drain duty.Drain) error {
+	s.mu.Lock()
+	ctx, cancel := p.leaving.plan(ctx)
+	s.mu.Unlock()
+	defer cancel()
 	p.handover.Lock()
 	defer p.handover.Unlock()
 	prepare := p.prepareOnce(s.routers)
 	for hold, deadline := firstHold, time.Now().Add(switchoverPatience); ; {
 		err := s.tryHandover(ctx, p, plan, within(hold, drain), prepare)
-		if plan.asked && errors.Is(err, errStillOpen) {
+		if (plan.asked || plan.pressing) && errors.Is(err, errStillOpen) {
 			hold = nextHold(ctx, hold, s.routers)
 		}
 		switch {
@@ -107,7 +111,7 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 		return err
 	}
 	s.step(func(m *election.Machine) { m.Advisor().Chose(plan.successor, plan.asked) })
-	s.giveWayHeld(p, handoverError{plan.successor, prepared, handoverPatience})
+	s.giveWayHeld(p, handoverError{plan.successor, prepared || plan.pressing, handoverPatience})
 	return nil
 }
 

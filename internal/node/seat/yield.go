@@ -34,12 +34,11 @@ func (s *Seat) considerYielding() {
 		p.giveWay(handover)
 		return
 	}
-	if p.yielding {
+	if !p.leaving.yield() {
 		return
 	}
-	p.yielding = true
 	s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Advisor().Delays(s.names))
-	if s.machine.Advisor().ShortOfCores() && p.handover.TryLock() { // or else a planned failover is draining in vain
+	if s.machine.Advisor().ShortOfCores() {
 		go s.yieldDrained(p, handover)
 	} else {
 		p.giveWay(handover)
@@ -47,9 +46,16 @@ func (s *Seat) considerYielding() {
 }
 
 // yieldDrained spares clients their errors if the open transactions end in time, and ends them otherwise. Either way PostgreSQL is then
-// still, which spares the seat a rewind. That would take seconds on such a machine, in which the shard could not lose another seat. It unlocks p.handover.
+// still, which spares the seat a rewind. That would take seconds on such a machine, in which the shard could not lose another seat.
 func (s *Seat) yieldDrained(p *primary, handover handoverError) {
+	// A planned failover that has been overtaken lets go at once, unless PostgreSQL keeps it waiting.
+	rough := handover
+	stuck := time.AfterFunc(yieldPatience, func() { p.giveWay(rough) })
+	p.handover.Lock()
 	defer p.handover.Unlock()
+	if stuck.Stop(); p.serving.Err() != nil {
+		return
+	}
 	p.gate.Hurry(true)
 	defer p.gate.Hurry(false)
 	go func() { _ = p.server.CancelVacuums(p.serving) }() // one that goes on costs only that rewind
@@ -61,7 +67,7 @@ func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 	}
 	if err := s.requireAlive(handover.successor); err != nil {
 		s.log.Info("the lead stays for now", "err", err)
-		s.change(func() { p.yielding = false })
+		s.change(func() { p.leaving.yielding = false })
 		return
 	}
 	s.giveWayHeld(p, handover)
