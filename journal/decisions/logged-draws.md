@@ -40,7 +40,7 @@ The result is then provisional like any other, and needs its lease. If any posit
 | Of many rows, from 48 clients | 1,687; 1,651; 1,188 | 1,777; 1,778; 1,694 |
 | Mean time at 300 a second, ms | 11.5; 12.7; 45.7 | 9.8; 12.2; 10.6 |
 
-The later build also had [cheaper built-ins](turns.md#smaller-changes). With those alone, one row gave 120, 118 and 144, against 123, 121 and 128. `--style orm` now gives the sale and the benchmarks that checkout.
+The later build also had [cheaper built-ins](turns.md#smaller-changes). With those alone, one row gave 120, 118 and 144, against 123, 121 and 128. `--style orm` now gives the sale that checkout, and [its figures](turns.md#together) are from a quieter machine.
 
 **What it costs.** The node asks the backend once more for each such result. On a shard that draws thousands of values a second, the latest record is seldom durable yet, and that question is wasted.
 

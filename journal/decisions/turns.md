@@ -69,6 +69,23 @@ A thread now counts as full with the time that a hypervisor withholds. Otherwise
 | The change log finds a long last line by strides, and a door doubles its buffer | Not timed alone. They were 10% of our processes' profile for writes of 1 MB |
 | A request has a type for its pauses, levels or obligations only if it has any | None expected. All that a stream does, less its system calls, is about 6% of a node |
 
+## Together
+
+One build had the threads, the built-ins, the lone guard and the logged values, and the other had none of them. They ran alternately, three times, on a machine that ran nothing else, though its host was busy.
+
+| | Without | With |
+|---|---|---|
+| `--style orm` on one hot row, zones 2 ms apart, checkouts a second | 90; 84; 86 | 99; 123; 153 |
+| `--style orm` at 1,200 requests a second on two shards: median checkout, ms | 29.4; 21.5; 22.8 | 20.8; 20.1; 19.9 |
+| Its nodes and PostgreSQL, µs a request | 1,837; 1,643; 1,748 | 1,730; 1,629; 1,580 |
+| One shard on 4 full cores, requests a second | 4,941; 6,075; 5,521 | 5,658; 5,785; 5,411 |
+| The same with `--style orm` | 4,105; 4,723; 4,704 | 4,806; 4,442; 4,241 |
+| Longest checkout when a zone is frozen, ms: median and range of nine | 430 (286-652) | 380 (260-582) |
+| When it is killed | 479 (280-638) | 460 (441-626) |
+| When it returns, of eighteen | 303 (151-888) | 350 (109-879) |
+
+So the top rate has not measurably moved, nor have the stalls. An ORM's checkout on full cores may have lost a few percent to the extra question that it asks of its backend.
+
 ## Not built
 
 | | Why |
