@@ -78,7 +78,7 @@ func testRowsFromQueries(t *testing.T, s servers) {
 	w.same("SELECT * FROM kept ORDER BY id", "SELECT count(*) FROM kept WHERE k = 2")
 	w.cluster.refused("CREATE TEMP TABLE brief AS TABLE orders", "CREATE TABLE pg_temp.brief AS TABLE orders",
 		"DO 'BEGIN CREATE TABLE brief AS TABLE orders; END'", "DO 'BEGIN CREATE TABLE brief AS TABLE orders WITH NO DATA; END'",
-		"EXPLAIN ANALYZE CREATE TABLE brief AS TABLE orders", "CREATE TABLE brief AS SELECT pg_notify('a', 'b')::text")
+		"EXPLAIN ANALYZE CREATE TABLE brief AS TABLE orders", "CREATE TABLE brief AS SELECT setseed(0)::text")
 	w.each("TABLE brief")
 }
 
