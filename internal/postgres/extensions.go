@@ -45,7 +45,7 @@ func (i *Instance) takeAllowedExtensions() error {
 func (i *Instance) allowExtensions() error {
 	system, err := i.ws.Run(context.Background(), "pg_config", "--sharedir")
 	if err != nil {
-		i.ws.Log().Warn("cannot find PostgreSQL's extensions, so only its trusted ones can be created", "err", err)
+		return err
 	}
 	folders := strings.Split(strings.ReplaceAll(i.settings[controlPathName], "$system", strings.TrimSpace(system)), ":")[1:]
 	err = errors.Join(os.MkdirAll(i.ws.Path(allowedDir, "extension"), 0o700), i.ws.HandOver(allowedDir), i.ws.HandOver(allowedDir+"/extension"))

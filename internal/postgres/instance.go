@@ -112,11 +112,11 @@ func Open(config Config) (*Instance, error) {
 	if err == nil {
 		err = i.tidy()
 	}
-	if err == nil {
-		err = i.allowExtensions()
-	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Dir, err), ws.Close())
+	}
+	if err := i.allowExtensions(); err != nil { // as on a full disk, where the seat must still vote
+		ws.Log().Warn("only PostgreSQL's trusted extensions can be created until this node restarts", "err", err)
 	}
 	return i, nil
 }
