@@ -41,7 +41,7 @@ func TestRepeatableReadAcrossShards(t *testing.T) {
 	w := s.twins(t, "public")
 	w.create("CREATE TABLE purses (k int PRIMARY KEY, v int, code int); CREATE TABLE rates (rate int)", "purses")
 	w.cluster.must("SELECT zoneproof.global_index('purses', 'code')")
-	for _, test := range []func(*testing.T, servers){wideAsStock, wideOnRetry, wideBesideTransfers, wideRefusals} {
+	for _, test := range []func(*testing.T, servers){wideAsStock, wideOnRetry, wideBesideTransfers, wideExported, wideRefusals} {
 		refill(w)
 		test(t, s)
 	}
@@ -121,10 +121,44 @@ func wideBesideTransfers(t *testing.T, s servers) {
 		reader.must("COMMIT")
 		require.Equal(t, 210, total)
 	}
-	dump, err := exec.CommandContext(t.Context(), filepath.Join(pgtest.Bin(t), "pg_dump"), "--table", "purses", s.URL(0)).CombinedOutput()
-	require.NoError(t, err, "%s", dump)
+	run := func(program string, args ...string) string {
+		output, err := exec.CommandContext(t.Context(), filepath.Join(pgtest.Bin(t), program), args...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	requireWholeDump(t, run("pg_dump", "--table", "purses", s.URL(0)))
+	folder := filepath.Join(t.TempDir(), "dump")
+	run("pg_dump", "--jobs", "2", "--format", "directory", "--file", folder, s.URL(0))
+	requireWholeDump(t, run("pg_restore", "--file", "-", folder))
+}
+
+func wideExported(t *testing.T, s servers) {
+	exporter, importer, other := connect(t, s.URL(0)), connect(t, s.URL(0)), connect(t, s.URL(0))
+	exporter.must(repeatable)
+	name := exporter.must("SELECT pg_export_snapshot()")[0][0]
+	other.must("UPDATE purses SET v = 0")
+	adopt := func(name string) string {
+		return repeatable + "; SET LOCAL work_mem = '7MB'; SET TRANSACTION SNAPSHOT '" + name + "'"
+	}
+	assert.Equal(t, [][]string{{"210", "7MB"}}, importer.must(adopt(name)+"; SELECT sum(v), current_setting('work_mem') FROM purses"))
+	refused := func(sql, code string) {
+		importer.must("ROLLBACK")
+		assert.Equal(t, code, importer.do(request{sql: sql}).Code, sql)
+	}
+	refused(adopt("x"), "22023")
+	refused(adopt(strings.Replace(name, ".2", ".1", 1)), "42704")
+	refused(adopt(name[:strings.LastIndex(name, "/")]), "42704")
+	refused(repeatable+"; SELECT 1; SET TRANSACTION SNAPSHOT '"+name+"'", "0A000")
+	refused("BEGIN; SET TRANSACTION SNAPSHOT '"+name+"'", "0A000")
+	refused(repeatable+"; SELECT FROM rates; SELECT pg_export_snapshot()", "0A000")
+	exporter.must("COMMIT")
+	refused(adopt(name), "42704")
+	importer.must("ROLLBACK")
+}
+
+func requireWholeDump(t *testing.T, dump string) {
 	total, rows := 0, 0
-	for line := range strings.Lines(string(dump)) {
+	for line := range strings.Lines(dump) {
 		var k, v, code int
 		if _, err := fmt.Sscanf(line, "%d\t%d\t%d", &k, &v, &code); err == nil {
 			total, rows = total+v, rows+1
@@ -159,9 +193,11 @@ func wideRefusals(t *testing.T, s servers) {
 	assert.Equal(t, "0A000", c.do(request{sql: keys.Replace("DELETE FROM purses WHERE k = KA")}).Code, "its snapshot lacks a child")
 
 	c.must("ROLLBACK; " + wide)
+	name := c.must("SELECT pg_export_snapshot()")[0][0]
 	other.must(keys.Replace("SELECT zoneproof.isolate('purses', KA, 2)"))
 	for !strings.Contains(other.must(keys.Replace("SELECT zoneproof.shard_of(KA)"))[0][0], "2") {
 		other.must("SELECT pg_sleep(0.05)")
 	}
+	assert.Equal(t, "42704", other.do(request{sql: repeatable + "; SET TRANSACTION SNAPSHOT '" + name + "'"}).Code)
 	assert.Equal(t, "40001", c.do(request{sql: keys.Replace("SELECT v FROM purses WHERE k = KA")}).Code, "its row has moved since the snapshot")
 }

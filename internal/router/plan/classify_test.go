@@ -91,7 +91,6 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			CREATE FOREIGN TABLE f () SERVER s
 			SET SESSION AUTHORIZATION r
 			SET SESSION AUTHORIZATION r
-			SET TRANSACTION SNAPSHOT 'x'
 			SET standard_conforming_strings = no
 			SET client_encoding = LATIN1
 			SELECT set_config('role', 'r', true) FROM pg_class

@@ -125,7 +125,9 @@ func planSet(stmt *pg.VariableSetStmt) (*Plan, error) {
 		err = CheckSetting(plan.Name, plan.Value)
 	case kind == pg.VariableSetKind_VAR_RESET_ALL:
 		plan.Kind, plan.Tag = ResetAll, "RESET"
-	case kind == pg.VariableSetKind_VAR_SET_MULTI && plan.Name != "transaction snapshot":
+	case kind == pg.VariableSetKind_VAR_SET_MULTI && plan.Name == "transaction snapshot":
+		plan.Kind, plan.Name, plan.Value = ImportSnapshot, "", ast.TextOf(stmt.GetArgs()[0].GetAConst())
+	case kind == pg.VariableSetKind_VAR_SET_MULTI:
 		plan.Kind, plan.Name = terse.Choose(plan.Name == "transaction", SetTransaction, SetCharacteristics), ""
 		plan.Modes, err = modesOf(stmt.GetArgs())
 	case (kind == pg.VariableSetKind_VAR_RESET || kind == pg.VariableSetKind_VAR_SET_DEFAULT) && !isMode(plan.Name):

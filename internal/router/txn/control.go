@@ -94,6 +94,8 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 		return co.rollBackTo(p.Name)
 	case plan.SetTransaction:
 		return co.setModes(p.Modes)
+	case plan.ImportSnapshot:
+		return co.importSnapshot(p.Value)
 	case plan.SetConstraints:
 		if err := co.BeforeDeferred(); err != nil {
 			return err

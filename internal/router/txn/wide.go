@@ -49,20 +49,31 @@ func (tx *transaction) Wide() bool { return tx.breadth.wide }
 // widenFor comes before each query of a REPEATABLE READ transaction. Wants says that this one needs a wide one, if it is the first.
 func (co *Coordinator) widenFor(p *plan.Plan, wants bool) error {
 	tx := &co.Tx
-	if tx.early.taken || len(tx.shards) > 0 || tx.tied || tx.ddl || co.View.Map().Shards() == 1 {
+	if !tx.mayWiden() || co.View.Map().Shards() == 1 {
 		return nil
 	}
 	tx.breadth.opener = p
 	if !wants && !co.retriesWide && (co.openers.Len() == 0 || !co.openers.Contains(weak.Make(p))) {
 		return nil
 	}
+	return co.widen(func() error { return co.cutAllShards(co.Catalog()) })
+}
+
+// mayWiden reports whether the transaction has no snapshot, and nothing on a backend.
+func (tx *transaction) mayWiden() bool {
+	return !tx.early.taken && len(tx.shards) == 0 && !tx.tied && !tx.ddl
+}
+
+// widen makes spares of the parts in which a function takes a global snapshot.
+func (co *Coordinator) widen(take func() error) error {
+	tx := &co.Tx
 	if err := co.flush(wire.Stay); err != nil {
 		return err
 	}
 	tx.LeaveAll() // they have only shown settings
 	setup, opening := tx.setup, tx.opening
 	tx.setup, tx.opening, tx.onPrimaries = nil, tx.lastingModes(), true // which is how spares begin
-	err := co.cutAllShards(co.Catalog())
+	err := take()
 	if tx.setup, tx.opening = setup, opening; err != nil {
 		return err
 	}

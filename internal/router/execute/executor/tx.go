@@ -25,6 +25,7 @@ type Tx interface {
 	// These run a statement on several shards. No pipeline may be pending.
 	Run(f txn.Fan) error
 	TakeSnapshots(opener *plan.Plan) error
+	ExportSnapshot(p *plan.Plan) (string, error)
 	Trial(shards []int, whole, quick bool, run func() error) (passed bool, err error)
 	Cut(shards []int, rows *footprint.Footprint, whole bool, snapshot func(shard int) txn.Request) error
 	RunPaused(f txn.Fan, rows *footprint.Footprint, whole bool) error

@@ -40,6 +40,8 @@ func Column(p *plan.Plan) string {
 		return "sweep_global_indexes"
 	case p.Kind == plan.RefreshCollations:
 		return "refresh_collations"
+	case p.Kind == plan.ExportSnapshot:
+		return "pg_export_snapshot"
 	case p.Kind == plan.Streams:
 		return "streams"
 	}
@@ -143,6 +145,8 @@ func (s Runner) ownValue(p *plan.Plan) (string, error) {
 	switch p.Kind {
 	case plan.Show:
 		return s.Config.Show(p.Name), setting.CheckOwn(p.Name)
+	case plan.ExportSnapshot:
+		return s.Co.ExportSnapshot(p)
 	case plan.Streams:
 		return s.Feeds.Streams()
 	case plan.Set:
