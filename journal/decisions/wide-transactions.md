@@ -33,7 +33,10 @@ What needs later rows than the snapshot has is left out:
   before. With several it is refused.
 - Actions of foreign keys across shards, writes to reference tables, and writes that read other shards keep their refusals.
 
-## Not done
+## Exported snapshots
 
-`pg_dump --jobs` needs `pg_export_snapshot` on every shard, and a name for the set that any router can use. `SERIALIZABLE` needs conflicts
-that PostgreSQL doesn't export.
+`pg_dump --jobs` shares one among connections, which may be on any routers. So the name holds all that is needed: each shard's own name,
+when its PostgreSQL started, and its map version. A node takes a snapshot to be as old as its stream, which an imported one is not. So the export and
+the import each name every row under those map versions, and rule 31 refuses them if a step has come in between.
+
+`SERIALIZABLE` still keeps to one shard. It needs conflicts that PostgreSQL doesn't export.
