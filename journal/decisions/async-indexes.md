@@ -73,6 +73,9 @@ These are sales through a door, on six cores of a machine that other work kept a
 | The median checkout in those, ms | 17, 27, 32 | 17, 11, 18 |
 | The median lookup, and its p99, ms | 9, 12, 15; 43, 45, 59 | 13, 9, 12; 59, 34, 51 |
 | Eight shards, 300 a second each. The p99 of all read-backs, of which a tenth are lookups, ms | 78, 71, 105 | 205, 209, 204 |
+| Only lookups, from pgbench on eight shards. CPU for one on replicas, µs | 895, 1,489, 1,444 | 1,201, 1,464, 1,476 |
+| The same on primaries | 2,264, 2,309, 2,305 | 2,151, 9,494, 8,485 |
+| Those shards at rest, 12 s after the build. Their nodes' CPU, ms a second | 143, 275, 178 | 404, 468, 474 |
 | A frozen zone of three shards. The longest checkout, ms | 285, 283, 252, 511, 1,241, 506 | 381, 267, 197, 405, 1,069, 494, 647, 455, 278 |
 | The [uneven fleet](uneven.md) loses a zone. The same, on eight overloaded cores | 9,966, 1,326, 1,080, 1,110, 1,390, 1,618 | 13,990, 1,132, 2,981, 1,979, 3,143, 1,762 |
 
@@ -82,7 +85,8 @@ These are sales through a door, on six cores of a machine that other work kept a
 and two passes of the gate, whatever it carries. So at 375 requests a second for each of eight shards the kinds cost the same, 1,362 to 1,557 µs against 1,411 to 1,612.
 
 **A zone's loss is no shorter.** The longest checkout is one whose own shard fails over, and both of its shards did that at the same time. On the uneven fleet the asynchronous kind was worse in five runs of six, and no cause was found.
-That fleet has 40 entries a second for each shard, where rounds may cost a starved machine more than they save. In two more pairs, the synchronous kind gave 874 and 739, and the other 4,209 and 774. This needs an answer from separate machines.
+That fleet has 40 entries a second for each shard, where rounds may cost a starved machine more than they save. In two more pairs, the synchronous kind gave 874 and 739, and the other 4,209 and 774.
+With the final takeover and a fifth less load, they gave 2,280 and 829, and 751 and 617, and other shards' late p99 was 143 and 160 ms against 125 and 126. So this needs an answer from separate machines.
 
 **Lookups pay.** One whose session has just used more than four shards waits for a round, and holds its connection meanwhile. With pooled connections on many shards that is nearly every lookup.
 The row of eight shards was measured when a token that had met a commit always waited two rounds.
@@ -93,7 +97,7 @@ The row of eight shards was measured when a token that had met a commit always w
 
 - Each router asked every 150 ms whether a feeder was needed. By arithmetic a dozen of 120 would have taken over at once, just as a zone was lost. They now share twenty such questions a second.
 - A lookup that met a commit across shards tried the same watermarks three times, and then asked every shard. It now waits for newer ones.
-- Ten rounds a second about doubled an idle shard's CPU. An unused index now gets two.
+- Ten rounds a second about doubled an idle shard's CPU. An unused index now gets two, which has not cured that. The cause was not found.
 
 ## Limits
 
