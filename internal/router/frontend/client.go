@@ -88,9 +88,12 @@ func (c *Client) StopReading() {
 }
 
 // Interrupt ends a read at once, and a write soon. It may be called from any goroutine.
-func (c *Client) Interrupt() {
+func (c *Client) Interrupt() { c.interrupt(0) }
+
+// interrupt leaves the session some time to find its last answer.
+func (c *Client) interrupt(grace time.Duration) {
 	c.StopReading()
-	_ = c.raw.SetWriteDeadline(time.Now().Add(lastWords))
+	_ = c.raw.SetWriteDeadline(time.Now().Add(grace + lastWords))
 }
 
 // hangUp flushes, and lets the client read to the end. Closing a socket that has

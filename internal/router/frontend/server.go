@@ -58,7 +58,9 @@ type Config struct {
 	Doors      *DoorConfig
 	Counts     *Counts
 	Colleagues *Colleagues
-	Log        *slog.Logger
+	// Grace is how long a [Session] may take to answer once its context has ended.
+	Grace time.Duration
+	Log   *slog.Logger
 }
 
 // Session serves one authenticated client, starting with its ParameterStatus
@@ -66,7 +68,7 @@ type Config struct {
 // the connection is closed.
 //
 // ctx ends when the router stops or is cut off. Reads then fail, and the client
-// has a second to take what is written, so the session should answer what it holds and
+// has the Grace and a second to take what is written, so the session should answer what it holds and
 // return. Being cut off doesn't end an admin-only session.
 type Session func(ctx context.Context, client *Client)
 
@@ -158,7 +160,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 		ctx, stop = client.redirectFirst(ctx)
 		defer stop()
 	}
-	defer context.AfterFunc(ctx, client.Interrupt)()
+	defer context.AfterFunc(ctx, func() { client.interrupt(s.Grace) })()
 	s.session(ctx, client)
 }
 

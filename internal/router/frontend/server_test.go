@@ -75,7 +75,7 @@ func identity(t testing.TB) *creds.Identity {
 	return id
 }
 
-func startRouter(t testing.TB, maxClients int) *router {
+func startRouter(t testing.TB, maxClients int, edits ...func(*Config)) *router {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	r := &router{
@@ -92,6 +92,9 @@ func startRouter(t testing.TB, maxClients int) *router {
 	ctx, r.stop = context.WithCancel(t.Context())
 	var serving sync.WaitGroup
 	config := Config{Identity: id, Cluster: r, MaxClients: maxClients, Ready: func() error { return nil }, Log: slog.New(slog.DiscardHandler)}
+	for _, edit := range edits {
+		edit(&config)
+	}
 	serving.Go(func() { Serve(ctx, r, config, r.session) })
 	t.Cleanup(serving.Wait)
 	return r
@@ -249,6 +252,16 @@ func TestStoppingRefusesUntilTheLastSessionReturns(t *testing.T) {
 	<-r.waiting
 	r.stop()
 	require.Contains(t, requireRefused(t, "57P03", r.url("")), "stopping")
+	close(r.released)
+	require.NoError(t, <-last)
+}
+
+func TestLastAnswerMayTakeTheGrace(t *testing.T) {
+	r := startRouter(t, 0, func(c *Config) { c.Grace = time.Minute })
+	last := run(t, connect(t, r.url("")), "linger")
+	<-r.waiting
+	r.stop()
+	time.Sleep(lastWords + 100*time.Millisecond)
 	close(r.released)
 	require.NoError(t, <-last)
 }
