@@ -54,6 +54,13 @@ that no replica had. Once that was 80 bytes, whose rewind took 7 s. A zone was c
 
 That step gave the successor only 20 ms to get the last WAL, which 10 ms between zones often missed. It now waits while the WAL doesn't grow.
 
+I took that to be enough, and one yield in nine still rewound. The node knew only of the WAL that a starved walsender had sent. So it now
+freezes PostgreSQL, and reads the log's files. It kills if nothing follows the successor's position, and otherwise thaws and looks again.
+No handover rewound in the 14 that followed, though nor did 9 of the old build's beside them. A test holds the walsenders to show the case.
+
+A planned failover off a slow machine first failed again and again, since its transactions outlast the hold of 80 ms. It also kept a yield
+from draining. It now gets the longer holds of a `switchover`, and a yield overtakes it. Both are called off if the successor is lost meanwhile.
+
 ### Acknowledging across a fork
 
 The old primary then had to restart and replay before it acknowledged anything. A stand-in for the walreceiver existed, but only within an
@@ -78,3 +85,33 @@ scrubbed, and so whether it may lead, is unchanged.
 
 It needs a statement that is all of its transaction, with no commit of its own so far, whose output the client lacks. A session with advisory
 locks is left out, since the error may be its only news that they were lost. A block of several statements still fails.
+
+## What it gained
+
+Six machines of one core, with 70% of one withheld, and a zone cut off 6 s later. Old and new differ only in the changes above, which were
+not timed one by one. The real host was busy too, so the runs are few and noisy. Each figure is one fault, in ms, and every sale passed its checks.
+
+| | Longest checkout with the zone down | Late p99, shards with no seat there | Longest checkout before the cut |
+|---|---|---|---|
+| 1,100 a second, old | 1,075; 709; 2,951; 1,040 | 128; 131; 172; 57 | 904; 254; 259; 1,035 |
+| New | 1,072; 540; 612; 646 | 132; 121; 65; 68 | 744; 418; 441; 617 |
+| 1,400 a second, old | 1,564; 1,437; 3,545; 3,843; 1,833 | 229; 346; 1,153; 1,919; 129 | 742; 1,110; 1,872; 1,876; 1,829 |
+| New | 1,256; 1,232; 4,698; 1,317; 1,775 | 243; 189; 790; 229; 166 | 1,468; 1,376; 4,738; 2,769; 2,323 |
+| 1,100 with `--unseen`, old | 492; 1,437; 1,009; 816 | 125; 132; 53; 79 | 594; 1,604; 486; 159 |
+| New | 605; 607; 881; 497 | 112; 139; 61; 67 | 219; 327; 442; 953 |
+| 1,400 and cut after only 2 s, old | 2,295; 2,973; 4,457; 659 | 149; 304; 544; 52 | 1,023; 715; 801; 275 |
+| New | 701; 3,055; 1,013; 1,738 | 132; 137; 103; 129 | 971; 829; 388; 580 |
+
+At 1,100, the aim of 150 ms for other shards is met, and that of 1 s is missed once in eight. At 1,400 a checkout nearly always waits longer. In the
+first runs at that rate the p99 was about 200 ms even with no fault. A yield itself can stall longer than before, since it waits for PostgreSQL to rest.
+
+What stands in the way:
+
+- **The starved voter.** A winner serves only once its one replica acknowledges. That took 250 to 690 ms on the slow machine, and about 100 elsewhere.
+- **The kill.** The old primary stores WAL 0.6 to 1.7 s after its handover. In a trace, half of that went on waiting for its processes to exit.
+- **Probably the long lease.** After a starved primary's handover, two healthy seats often took 300 to 600 ms to serve. Their grants to it must run out first (rule 1).
+- **WAL alone nearly fills the machine.** Three replicas with no reads took 17 to 27% of the core, of the 30% that was left.
+
+A primary that has not left by the time of the cut mostly stays, and its own shard's p99 then reached 1.7 s.
+
+The rig has not been run on 32 cores, nor the repeated DDL on more than two shards.
