@@ -112,6 +112,7 @@ What stands in the way:
 - **Probably the long lease.** After a starved primary's handover, two healthy seats often took 300 to 600 ms to serve. Their grants to it must run out first (rule 1).
 - **WAL alone nearly fills the machine.** Three replicas with no reads took 17 to 27% of the core, of the 30% that was left.
 
+One run at the default load, 2,401 a second, served it all, with a longest checkout of 1,382 ms and a p99 of 345.
 A primary that has not left by the time of the cut mostly stays, and its own shard's p99 then reached 1.7 s.
 
 The rig has not been run on 32 cores, nor the repeated DDL on more than two shards.
