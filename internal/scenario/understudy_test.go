@@ -21,7 +21,7 @@ import (
 func (s *stage) holdStart(node dev.Process, pattern string) (release func()) {
 	hold := filepath.Join(walPath(node, ""), "..", "hold")
 	require.NoError(s.t, os.WriteFile(hold, nil, 0o644))
-	s.beneath(node).must(fmt.Sprintf("ALTER SYSTEM SET restore_command = 'case %%f in %s) while [ -e hold ]; do sleep 0.05; done; esac; false'", pattern))
+	s.beneath(node).must(fmt.Sprintf("ALTER SYSTEM SET restore_command = 'case %%f in %s) while [ -e hold ]; do touch held; sleep 0.05; done; esac; false'", pattern))
 	return func() { require.NoError(s.t, os.Remove(hold)) }
 }
 
@@ -98,4 +98,30 @@ func TestAHandoverWaitsForWALThatNoWalsenderHasSeen(t *testing.T) {
 	require.Equal(t, s.a.Name, s.PrimaryAfter(0, s.p.Epoch).Name)
 	s.requireRecovery()
 	require.Zero(t, logged(rewinding)+logged(copying))
+}
+
+// Or else its promotion would wait for a replay that never comes, and run out of time.
+func TestPostgresFindsTheEpochThatItsSeatStoredThoughTheLeaderIsLost(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	slow, leader := s.b, s.a
+	release := s.holdStart(slow, "????????????????????????")
+	s.Kill(slow.Name)
+	s.insert(3)
+	s.Kill(s.p.Name)
+	s.Pause(leader.Name)
+	s.Start(slow.Name)
+	s.await("PostgreSQL has chosen the old timeline", func() bool {
+		_, err := os.Stat(walPath(slow, "../held"))
+		return err == nil
+	})
+	logged := s.watchLogs(slow)
+	s.Resume(leader.Name)
+	s.insert(3)
+
+	s.Kill(leader.Name)
+	s.await("it has stopped following", func() bool { return logged("stopped trying to follow") > 0 })
+	release()
+	s.awaitBeneath(slow, "SELECT count(*) FROM t", fmt.Sprint(s.rows))
+	s.Start(s.p.Name, leader.Name)
+	s.requireRecovery()
 }

@@ -72,7 +72,8 @@ epoch. While PostgreSQL is starting, it now also completes the old timeline, and
 3. A crash before the first new record leaves files of an epoch with no record. The position ignores those, and the next start removes them.
 4. Acknowledgements pass through the same receiver and mark as any replica's. No walreceiver gets WAL until the stand-in has flushed and ended.
 
-PostgreSQL's first request for WAL may name the old timeline, so it is refused, and PostgreSQL looks again. Whether the seat counts as
+PostgreSQL's first request for WAL may name the old timeline, so it is refused, and PostgreSQL looks again. At first it was not
+refused if the leader was lost before it came, and the seat's own promotion then waited 3 s for a replay that had stopped. Whether the seat counts as
 scrubbed, and so whether it may lead, is unchanged.
 
 ## DDL

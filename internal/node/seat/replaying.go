@@ -42,6 +42,7 @@ func (s *Seat) standIn(ctx context.Context, task election.Task, receiver *relay.
 	}
 	s.log.Info("storing WAL while PostgreSQL replays", "megabytes", uint64(s.settledAt.LSN-min(redo, s.settledAt.LSN))>>20)
 	receiver.Replayed = func(wal.LSN) {}
+	defer running.NoteLengthened()
 	u := understudy{seat: s, task: task, receiver: receiver, running: running}
 	if crosses {
 		err = u.cross(ctx, fork)
@@ -91,9 +92,8 @@ func (u understudy) store(ctx context.Context, crossed bool) error {
 		defer close(done)
 		defer replayed()
 		if crossed {
-			if walreceiver, err := u.running.TakeWalreceiver(replaying); err == nil {
-				_ = walreceiver.Close()
-			}
+			u.running.NoteLengthened()
+			u.running.RereadLog(replaying)
 		}
 		for chans.Sleep(replaying, poll) && !u.running.AsksForWAL() { //nolint:revive // it only waits
 		}

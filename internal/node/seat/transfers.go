@@ -12,7 +12,6 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
-	"zoneproof/internal/node/seat/runner"
 	"zoneproof/internal/node/seat/waltransfer"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/stop"
@@ -107,11 +106,12 @@ func takeTransfer(ctx context.Context, s *Seat, task election.Task, end wal.Posi
 	case err != nil || transfer.End.Epoch != end.Epoch:
 		s.runner.Kill() // a start sets aside what is half written
 	case early: // an election waits
-		running.Lengthened = true
+		running.NoteLengthened()
 	default:
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), heirPatience/3)
 		defer cancel()
-		rereadLog(ctx, running)
+		running.NoteLengthened()
+		running.RereadLog(ctx)
 	}
 	stop.At(stop.AfterTransfer)
 	return true
@@ -127,13 +127,6 @@ func addTransfer(ctx context.Context, s *Seat, transfer *waltransfer.Transfer, e
 	}
 	s.log.Info("taking WAL from a peer, so as to lead", "after", end, "to", transfer.End, "err", err)
 	return err
-}
-
-// rereadLog has PostgreSQL find the WAL that the node has added. It looks at its files again only once its walreceiver has gone.
-func rereadLog(ctx context.Context, running *runner.Run) {
-	if walreceiver, err := running.TakeWalreceiver(ctx); err == nil {
-		_ = walreceiver.Close()
-	}
 }
 
 func heirsOf(s *Seat) ([]election.Seat, wal.Position) {

@@ -71,8 +71,8 @@ type Run struct {
 	started       time.Time
 	// Promoting is set before a promotion is tried.
 	Promoting bool
-	// Lengthened says that its log has taken WAL from a peer, which PostgreSQL has yet to find.
-	Lengthened bool
+	// lengthened says that the node has added WAL to its log, which PostgreSQL may have yet to find.
+	lengthened atomic.Bool
 }
 
 // ReadyStandby makes sure that a standby runs, and can go on from the position.
@@ -221,9 +221,23 @@ func (r *Run) AsksForWAL() bool { return r.asking.Load() }
 func (r *Run) TakeWalreceiver(ctx context.Context) (*net.UnixConn, error) {
 	select {
 	case walreceiver := <-r.walreceivers:
+		r.lengthened.Store(false)
 		return walreceiver, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+// NoteLengthened follows the node's own writes to the log.
+func (r *Run) NoteLengthened() { r.lengthened.Store(true) }
+
+// RereadLog has PostgreSQL find those, unless it is sure to. It looks at its files, and for a later timeline, only once its walreceiver has gone.
+func (r *Run) RereadLog(ctx context.Context) {
+	if !r.lengthened.Load() {
+		return
+	}
+	if walreceiver, err := r.TakeWalreceiver(ctx); err == nil {
+		_ = walreceiver.Close()
 	}
 }
 
