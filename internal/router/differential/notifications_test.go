@@ -66,6 +66,8 @@ var notificationScripts = []string{
 	`L LISTEN b | SELECT pg_notify('b', k::text) FROM said WHERE k = KB LIMIT 1 | SELECT pg_advisory_lock(1) |
 		INSERT INTO said VALUES (KB, 'b', 'locked') | SELECT pg_advisory_unlock(1)`,
 	`L LISTEN a | SELECT ring() | DO $$ BEGIN PERFORM pg_notify('a', 'block'); EXECUTE 'SELECT pg_' || 'notify(''a'', ''dynamic'')'; END $$`,
+	`L LISTEN a | DO $$ BEGIN CREATE TABLE made (); PERFORM pg_notify('a', 'made'), ring(); DROP TABLE made; END $$ | TRUNCATE said`,
+	`L LISTEN a; LISTEN b | BEGIN | TRUNCATE said | INSERT INTO said VALUES (KB, 'b', 'after DDL') | COMMIT`,
 	`L LISTEN a | L BEGIN | SELECT count(pg_notify('a', g || repeat('x', 500))) FROM generate_series(1, 6000) g | L SELECT pg_sleep(0.5) | L COMMIT`,
 }
 
@@ -77,6 +79,8 @@ func TestNotifications(t *testing.T) {
 	w.create(`CREATE TABLE said (k int, channel text, payload text);
 		CREATE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify(NEW.channel, NEW.payload); RETURN NULL; END $$;
 		CREATE FUNCTION ring() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN NOTIFY A; IF true THEN notify "a", 'it''s'; END IF; RETURN FOUND; END $$;
+		CREATE FUNCTION mourn() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY a, 'emptied'; RETURN NULL; END $$;
+		CREATE TRIGGER mourn AFTER TRUNCATE ON said EXECUTE FUNCTION mourn();
 		CREATE TRIGGER say AFTER INSERT ON said FOR EACH ROW EXECUTE FUNCTION say()`, "said")
 	for _, script := range notificationScripts {
 		for _, extended := range slices.Compact([]bool{false, !strings.Contains(script, "BEGIN")}) { // a block would keep each request's portal
@@ -97,6 +101,7 @@ func TestNotifications(t *testing.T) {
 			assert.Equal(t, want, heard, script)
 		}
 	}
+	w.cluster.refused("ALTER TABLE said ADD rung bool DEFAULT ring()", "DO 'BEGIN ALTER TABLE said ADD rung bool DEFAULT ring(); END'")
 	w.cluster.refused("DO 'BEGIN NOTIFY a; END'", "DO 'BEGIN LISTEN a; END'", "DO $$ BEGIN EXECUTE 'NOTI' || 'FY a'; END $$",
 		"BEGIN READ ONLY; NOTIFY a", "SELECT pg_notify(channel, payload) FROM said")
 	w.cluster.must("ROLLBACK; LISTEN a")

@@ -59,6 +59,10 @@ func TestSetRole(t *testing.T) {
 			RESET ROLE
 			SELECT set_config('role', 'clerk', false)
 			SET ROLE NONE
+			SET ROLE clerk; RESET SESSION AUTHORIZATION
+			SET ROLE clerk; BEGIN; SET LOCAL SESSION AUTHORIZATION DEFAULT
+			COMMIT
+			SET SESSION AUTHORIZATION DEFAULT
 			BEGIN; SET LOCAL ROLE clerk
 			SAVEPOINT a; SET LOCAL ROLE auditor
 			ROLLBACK TO a
@@ -101,8 +105,11 @@ func TestSetRole(t *testing.T) {
 		DISCARD ALL
 		SELECT current_user
 		DROP TABLE built`))...)
-	w.cluster.refused("DO 'BEGIN SET ROLE clerk; END'", "SELECT set_config('role', 'clerk', true) FROM pg_database", "SET SESSION AUTHORIZATION clerk")
-	pool("&options=-c%20role%3Dclerk").each(reads[0], reads[1], "SET ROLE auditor", "RESET ROLE", reads[0], "SET ROLE NONE", "DISCARD ALL", reads[0])
+	w.cluster.refused("DO 'BEGIN SET ROLE clerk; END'", "SELECT set_config('role', 'clerk', true) FROM pg_database", "SET SESSION AUTHORIZATION clerk",
+		"SELECT set_config('session_authorization', NULL, false) FROM pg_database", "DO $$ BEGIN PERFORM set_config('session_authorization', NULL, false); END $$")
+	w.each("SET ROLE clerk", "SELECT set_config('session_authorization', NULL, false)", reads[0])
+	pool("&options=-c%20role%3Dclerk").each(reads[0], reads[1], "SET ROLE auditor", "RESET ROLE", reads[0], "SET ROLE NONE", "DISCARD ALL", reads[0],
+		"SET ROLE auditor", "RESET SESSION AUTHORIZATION", reads[0])
 
 	owner.cluster.must("GRANT clerk TO CURRENT_USER; SET ROLE clerk")
 	assert.Equal(t, "42501", owner.cluster.do(request{sql: "SELECT zoneproof.status()"}).Code)

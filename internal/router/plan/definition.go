@@ -118,7 +118,11 @@ func checkCodeOfDefinition(n naming.Names, stmt proto.Message) error {
 	if a.Has(effect.WritesCopies) {
 		return errCopiesApart
 	}
-	if e := a.frame.conclude(a.analysis); e.Refusal != nil || e.HasAny(effect.Dynamic, effect.Declared, effect.Defines, effect.NeedsHome) || len(e.Keys) > 0 {
+	e := a.frame.conclude(a.analysis)
+	if _, truncates := stmt.(*pg.TruncateStmt); e.Has(effect.Notifies) && !truncates { // only shard 0 sends the notifications of DDL
+		return sqlerr.Unsupported("DDL that may send a notification for each row", "Change the schema first, and then the rows.")
+	}
+	if e.Refusal != nil || e.HasAny(effect.Dynamic, effect.Declared, effect.Defines, effect.NeedsHome) || len(e.Keys) > 0 {
 		return cmp.Or(e.Refusal, sqlerr.Unsupported("DDL that runs code which may use other rows than the one at hand",
 			"Every shard would run it on its own rows. Change the schema first, and then the rows."))
 	}

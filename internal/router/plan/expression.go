@@ -189,9 +189,9 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	case name == "set_config" && len(args) == 3:
 		a.setConfig(args)
 	case name == "pg_notify" && inCode:
-		a.Add(effect.CodeWrites, effect.PrefersHome, effect.AsksPID)
+		a.Add(effect.CodeWrites, effect.PrefersHome, effect.AsksPID, effect.Notifies)
 	case name == "pg_notify":
-		a.Add(effect.Writes, effect.OneShard, effect.PrefersHome, effect.AsksPID)
+		a.Add(effect.Writes, effect.OneShard, effect.PrefersHome, effect.AsksPID, effect.Notifies)
 	case inCode && harmlessInCode[name]:
 		a.AddIf(homeWriters[name], effect.PrefersHome)
 		a.AddIf(name == "nextval" && !a.Names.IsInterleaved(args), effect.DrawsAtHome)

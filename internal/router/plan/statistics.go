@@ -240,7 +240,10 @@ func isOfSessions(name string) bool {
 // NeedsPID reports whether a statement may ask for the session's pid where no router can write it in.
 func (p *Plan) NeedsPID(sql string, under *catalog.Catalog) bool {
 	if p.Kind == DDL {
-		names := func(text string) bool { return strings.Contains(lexer.LowerASCII(text), pidFunction) }
+		names := func(text string) bool {
+			text = lexer.LowerASCII(text)
+			return strings.Contains(text, pidFunction) || strings.Contains(text, "pg_notify")
+		}
 		return p.Concurrent() == nil && p.StartIndex == "" &&
 			(under.StoresPID || names(sql) || slices.ContainsFunc(under.Functions, func(f catalog.Function) bool { return names(f.Body) }))
 	}

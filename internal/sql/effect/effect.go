@@ -42,6 +42,8 @@ const (
 	ChangesSchema
 	// CodeWrites is for code that writes or locks rows.
 	CodeWrites
+	// Notifies calls pg_notify.
+	Notifies
 	// ReachesVolatile calls a user's function that is declared so, at any depth.
 	ReachesVolatile
 	// Varies calls random or its like, or compiled code that is volatile, at any depth. No finished plan has it, nor [OpensCursor].

@@ -15,6 +15,10 @@ BEGIN
         RAISE read_only_sql_transaction USING MESSAGE = 'cannot execute NOTIFY during recovery';
     ELSIF current_setting('transaction_read_only')::boolean THEN
         PERFORM zoneproof.refuse('a notification in a read-only transaction is not supported', 'It is written to the WAL. Leave out READ ONLY.');
+    ELSIF zoneproof.this_shard() <> 0 THEN
+        IF (SELECT permitted FROM zoneproof.ddl) THEN
+            RETURN; -- shard 0 runs the same DO block or TRUNCATE, and speaks for all
+        END IF;
     END IF;
     INSERT INTO zoneproof.notifications VALUES (zoneproof.own_pg_current_xact_id(), pg_backend_pid(), channel, coalesce(payload, '')) RETURNING ctid INTO made;
     DELETE FROM zoneproof.notifications WHERE ctid = made;

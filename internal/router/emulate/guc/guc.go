@@ -282,6 +282,8 @@ func (st *Session) Reset(name string, local bool) error {
 	case name == setting.Token:
 		st.token.Reset()
 		return nil
+	case name == "session_authorization": // which never changes, but resets the role with it
+		name = setting.Role
 	case setting.IsOwn(name):
 		if err := setting.CheckOwn(name); err != nil {
 			return err
