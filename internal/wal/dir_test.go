@@ -50,7 +50,7 @@ func (w *writer) emit(contentBytes int) wal.LSN {
 	return w.lsn(fmt.Sprintf("pg_logical_emit_message(false, 'p', repeat('x', %d), true)", contentBytes))
 }
 
-// requireEnd allows for a record that PostgreSQL adds in the background.
+// requireEnd allows for records that PostgreSQL adds in the background, and then asks it where they end.
 func (w *writer) requireEnd(atLeast wal.LSN) {
 	w.t.Helper()
 	end, err := w.dir().End()
@@ -58,14 +58,10 @@ func (w *writer) requireEnd(atLeast wal.LSN) {
 	require.Equal(w.t, w.epoch, end.Epoch)
 	if end.LSN != atLeast {
 		require.Greater(w.t, end.LSN, atLeast)
-		require.Equal(w.t, w.emitAfter(), end.LSN)
+		w.run("CREATE EXTENSION IF NOT EXISTS pg_walinspect SCHEMA pg_catalog")
+		records := fmt.Sprintf("SELECT count(*) FROM pg_get_wal_records_info('%s', '%s') WHERE end_lsn = '%s'", atLeast, w.emit(0), end.LSN)
+		require.Equal(w.t, "1", pgtest.Value(w.t, w.conn, records), "records that end at %s", end.LSN)
 	}
-}
-
-// emitAfter writes a small record, and returns the end of the one before it.
-func (w *writer) emitAfter() wal.LSN {
-	const recordBytes = 56
-	return w.emit(0) - recordBytes
 }
 
 // nextEpoch crashes the primary and promotes it again. It returns the fork.
