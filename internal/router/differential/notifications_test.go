@@ -105,5 +105,8 @@ func TestNotifications(t *testing.T) {
 	w.cluster.refused("DO 'BEGIN NOTIFY a; END'", "DO 'BEGIN LISTEN a; END'", "DO $$ BEGIN EXECUTE 'NOTI' || 'FY a'; END $$",
 		"BEGIN READ ONLY; NOTIFY a", "SELECT pg_notify(channel, payload) FROM said")
 	w.cluster.must("ROLLBACK; LISTEN a")
+	w.cluster.must(`CREATE EXTENSION tcn; CREATE TABLE noted (id int PRIMARY KEY);
+		CREATE TRIGGER note AFTER INSERT ON noted FOR EACH ROW EXECUTE FUNCTION triggered_change_notification()`)
+	w.cluster.refused("INSERT INTO noted VALUES (1)", "COPY noted FROM STDIN", "DO $$ BEGIN EXECUTE 'INSERT INTO no' || 'ted VALUES (1)'; END $$")
 	w.cluster.refused("SELECT pg_listening_channels()")
 }

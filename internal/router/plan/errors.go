@@ -20,6 +20,8 @@ var (
 		"Send CREATE TABLE AS as a statement of its own.")
 	errNotify = sqlerr.Unsupported("LISTEN, UNLISTEN or NOTIFY inside a function or a DO block",
 		"Call pg_notify, or create a function of PL/pgSQL again. Send the others as statements of their own.")
+	errCompiledNotify = sqlerr.Unsupported("a trigger of the extension tcn, which no listener would hear,",
+		"Replace it with one of PL/pgSQL that calls pg_notify.")
 	errConcurrently = sqlerr.Unsupported("CONCURRENTLY in this statement", "Run the statement without it.")
 	errDatabase     = sqlerr.Unsupported("managing databases, tablespaces or the server",
 		"A cluster has one database, whose servers it configures itself. Use schemas, and SET.")

@@ -89,6 +89,9 @@ func (c code) functionFrame(function *catalog.Function) *frame {
 	f.label, f.shadowsColumns, f.written = function.Name, function.Language == "plpgsql", true
 	f.plainSQL = function.Language == "sql"
 	f.AddIf(function.Language != "" && !f.plainSQL && !f.shadowsColumns, effect.Dynamic, effect.Undeclarable)
+	if function.Language == "" && function.Name == "triggered_change_notification" {
+		f.Refusal = errCompiledNotify
+	}
 	f.AddIf(function.Volatile, effect.ReachesVolatile)
 	f.ownSnapshots = function.Volatile
 	path, role := f.names.SearchPath, cmp.Or(function.Definer, f.names.Role)

@@ -156,6 +156,9 @@ BEGIN
     IF findings -> 'commands' ?| '{NOTIFYSTMT,LISTENSTMT,UNLISTENSTMT}' THEN
         PERFORM zoneproof.refuse('LISTEN, UNLISTEN and NOTIFY in a function or a DO block are not supported', 'Call pg_notify. Send the others as statements of their own.');
     END IF;
+    PERFORM zoneproof.refuse('a trigger of the extension tcn, which no listener would hear, is not supported', 'Replace it with one of PL/pgSQL that calls pg_notify.')
+    FROM zoneproof.dynamic_uses(findings) JOIN pg_trigger ON tgrelid = relid JOIN pg_proc p ON p.oid = tgfoid
+    WHERE events <> 's' AND tgenabled <> 'D' AND probin = '$libdir/tcn';
     IF (findings -> 'keyed')::boolean THEN
         PERFORM zoneproof.refuse(format('under zoneproof.keeps_to_shard, dynamic SQL that would %s is not supported', breach),
             'In each of its queries, compare the key with one value. Do the rest in static SQL, and pass the results with USING.')
