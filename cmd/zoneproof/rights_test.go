@@ -31,7 +31,7 @@ var unwatched = map[string][]string{
 	},
 	"it only prints its help": {"completion", "control shard", "dev", "drills", "image", "machine"},
 	"it only starts, stops or moves processes, and so causes the failovers, copies, migrations and joins that the test has": {
-		"host", "host stop", "control", "control shard add", "drain", "drills ", "machine retire", "upgrade",
+		"host", "host stop", "control", "control shard add", "drain", "drills ", "machine retire", "machine spread", "upgrade",
 	},
 	"the test's cluster is made of these":                {"node", "router"},
 	"it makes a slot, as an added shard does":            {"changes restart"},
