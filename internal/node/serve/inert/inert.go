@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -105,6 +106,9 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 		if m.hazards == triggered && !j.keepsToRow(string(row[3])) {
 			m.hazards = whenWritten
 		}
+		if sure := beforeACut(name); sure != name { // no statement that may name it is trusted
+			name, m.hazards = sure, anywhere
+		}
 		if !j.learn(name, m) {
 			if j.unnamed |= m.places; m.hazards&^readsClock != 0 {
 				return &Judge{}, nil
@@ -113,6 +117,16 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 	}
 	j.statements = new(memo.Table[meaning])
 	return j, nil
+}
+
+// beforeACut drops a name's last word, if PostgreSQL may have cut that short and a statement's could still be within maxWordBytes.
+func beforeACut(name string) string {
+	for start, end := range words(name) {
+		if start > 0 && end == len(name) && end > maxWordBytes-utf8.UTFMax {
+			return name[:start]
+		}
+	}
+	return name
 }
 
 // learn gives a meaning to each word of a name, and reports whether it has any.

@@ -1,6 +1,7 @@
 package inert_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -30,5 +31,25 @@ func TestAStatementsSequencesAreListedWholeOrNotAtAll(t *testing.T) {
 		if assert.Equal(t, want != unknown, whole, table); whole {
 			assert.Len(t, sequences, want, table)
 		}
+	}
+}
+
+// PostgreSQL cuts a long name short, so a statement need not have its last word as the catalog has it.
+func TestANameThatWasCutShortHidesNothing(t *testing.T) {
+	conn := pgtest.Start(t, pgtest.Options{}).Conn(t, postgres.Superuser)
+	pgtest.Query(t, conn, "CREATE SCHEMA zoneproof; SET search_path = pg_catalog")
+	long := strings.Repeat("x", 62)
+	for _, name := range []string{"a$" + long, `"-` + long + `y"`} {
+		table := "public." + name
+		pgtest.Query(t, conn, "CREATE TABLE "+table+" (id serial)")
+		judge, err := inert.Load(t.Context(), conn)
+		require.NoError(t, err)
+		drawing, err := inert.LoadDrawing(t.Context(), conn)
+		require.NoError(t, err)
+		insert := "INSERT INTO " + table + " DEFAULT VALUES RETURNING id"
+		assert.True(t, judge.MayDraw(insert, drawing), name)
+		assert.False(t, judge.Tame(insert), "its sequence would not be found: %s", name)
+		assert.False(t, judge.Inert("SELECT FROM "+table), name)
+		pgtest.Query(t, conn, "DROP TABLE "+table)
 	}
 }
