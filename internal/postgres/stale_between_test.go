@@ -39,14 +39,17 @@ func (s *seat) isCached(path string, block int) bool {
 	return !errors.Is(err, unix.EAGAIN)
 }
 
-// isLocked says that this process has locked a page of a file.
-func (s *seat) isLocked(path string, block int) bool {
+// lockOf says whether this process surely has a page of a file locked, and whether it may have.
+func (s *seat) lockOf(path string, block int) (surely, maybe bool) {
 	var info unix.Stat_t
 	require.NoError(s.t, unix.Stat(path, &info))
-	isThePage, isResident, size := false, false, 0
+	isThePage, resident, size := false, "", 0
 	for line := range strings.Lines(string(s.read("/proc/self/smaps"))) {
-		if fields := strings.Fields(line); fields[0] == "VmFlags:" && isThePage {
-			return isResident && strings.Contains(line, " lo ")
+		if fields := strings.Fields(line); fields[0] == "VmFlags:" {
+			if isThePage && strings.Contains(line, " lo ") {
+				surely, maybe = surely || resident == fmt.Sprint(size>>10), maybe || resident != "0"
+			}
+			isThePage = false
 		} else if len(fields) > 5 && fields[4] == fmt.Sprint(info.Ino) { // pages that follow each other may share a mapping
 			var start, end, offset int
 			_, err := fmt.Sscanf(fields[0]+" "+fields[2], "%x-%x %x", &start, &end, &offset)
@@ -54,15 +57,18 @@ func (s *seat) isLocked(path string, block int) bool {
 			size = end - start
 			isThePage = offset <= block*relfile.PageBytes && (block+1)*relfile.PageBytes <= offset+size
 		} else if fields[0] == "Rss:" {
-			isResident = fields[1] == fmt.Sprint(size>>10)
+			resident = fields[1]
 		}
 	}
-	return false
+	return surely, maybe
 }
 
 func (s *seat) awaitLock(path string, block int, wanted bool) {
 	s.t.Helper()
-	require.Eventually(s.t, func() bool { return s.isLocked(path, block) == wanted }, time.Minute, 10*time.Millisecond)
+	require.Eventually(s.t, func() bool {
+		surely, maybe := s.lockOf(path, block)
+		return surely == wanted && maybe == wanted
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func (s keptSeat) runPins() {
@@ -122,7 +128,8 @@ func TestManyPinsAreFreedOnceTheDiskHasTheirPages(t *testing.T) {
 	s.flushAndCheck()
 	s.awaitLock(written, testPins/2+1, true)
 	s.awaitLock(written, 0, false)
-	require.True(t, s.isLocked(unwritten, 0))
+	locked, _ := s.lockOf(unwritten, 0)
+	require.True(t, locked)
 }
 
 func TestScrubFindsALostWriteOfMultixacts(t *testing.T) {

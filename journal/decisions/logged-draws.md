@@ -24,6 +24,8 @@ PostgreSQL logs a sequence 32 values ahead. So for most values, that round made 
 3. The node must know every sequence that the transaction may have drawn from. It asks only if all its statements were [tame](tame.md), and no DDL has begun since before it did. A tame statement draws only by
    the defaults and identities of tables that it names. `inert/sources.sql` lists those sequences for each table. It marks a table whose list may not be whole: one with a computed argument to `nextval`, with a
    default that calls a function of ours, or with its parent's identity. Such a table's values wait as before.
+   Tables are found by the words of their names. PostgreSQL cuts a name short at 63 bytes, so a statement's last word may differ from the catalog's. A statement that may name such a table is not tame.
+   The first build lacked this, and let such a table's values out unchecked (`TestANameThatWasCutShortHidesNothing`).
 4. Values that the node uses up to keep a sequence level are shown by no tame statement.
 
 The result is then provisional like any other, and needs its lease. If any position lies beyond the durable one, the result waits at the gate.

@@ -62,6 +62,11 @@ func testDDLInCode(t *testing.T, s servers) {
 		SELECT pg_advisory_unlock(9); TABLE days ORDER BY 1
 		DO $$BEGIN SET LOCAL search_path = coded_far; CREATE TABLE log (n int); INSERT INTO log VALUES (8); END$$; TABLE log
 		SELECT count(*) FROM log
+		BEGIN; DO $$BEGIN SET search_path = coded_far; END$$; TABLE log
+		ROLLBACK
+		DO $$BEGIN SET search_path = coded_far; END$$
+		TABLE log
+		SET search_path = coded
 		DO $$BEGIN IF to_regclass('made') IS NOT NULL THEN CREATE TABLE pure (); END IF; END$$`)...)
 	r := request{sql: "SELECT run($1)", params: []string{"'CREATE TABLE bound (n int)'"}, extended: true}
 	assert.Equal(t, "same", w.compare(r))

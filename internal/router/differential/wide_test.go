@@ -78,7 +78,10 @@ func wideOnRetry(t *testing.T, s servers) {
 		return c.do(request{sql: keys.Replace(repeatable + "; " + opener + "; " + rest)}).Code
 	}
 	const otherKey = "SELECT v FROM purses WHERE k = KB"
-	for _, opener := range []string{"SELECT code FROM purses WHERE k = KA", "SELECT set_config('app.x', '1', true); SELECT FROM purses WHERE k = KA"} {
+	for _, opener := range []string{
+		"SELECT code FROM purses WHERE k = KA", "UPDATE purses SET v = 0 WHERE k = KA",
+		"SELECT set_config('app.x', '1', true); SELECT FROM purses WHERE k = KA",
+	} {
 		require.Equal(t, "40001", run(first, opener, otherKey))
 		require.Empty(t, run(first, opener, otherKey))
 		require.Empty(t, run(second, opener, otherKey), "the router remembers it")

@@ -90,7 +90,6 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			CREATE PUBLICATION p
 			CREATE FOREIGN TABLE f () SERVER s
 			SET SESSION AUTHORIZATION r
-			SET SESSION AUTHORIZATION r
 			SET standard_conforming_strings = no
 			SET client_encoding = LATIN1
 			SELECT set_config('role', 'r', true) FROM pg_class
