@@ -1,6 +1,6 @@
 # Are the tests that changed since 0.3.1 as strict?
 
-These verdicts are **a model's judgement**. The model wrote none of the changes. It read the changed lines of the existing tests, promises and rules since af828e42, and did not run those tests. Of a deleted file it read only the tests' names.
+These verdicts are **a model's judgement**. The model wrote none of the changes. It read the changed lines of the existing tests, promises and rules from af828e42 to 6e0b1fb2, and did not run those tests. Of a deleted file it read only the tests' names.
 
 **No fault test on a real cluster had its limits, timing, workload or seed eased.**
 
@@ -25,3 +25,35 @@ No promise was removed or renumbered.
 - **The assumptions** gather the limits of P1 and P2, and add some that were known issues: sound memory, a second vouch under a clock that went back, a later `setval` in a restore, another shard's position, and plain numbers in `oid` columns.
   The product is no worse there, but the promises now claim less than their old text did.
 - **Rule 1**'s [long leases](../bugs/fenced-writer-reads-stale-rows.md), **rule 9**'s [rewind](second-zone.md#the-new-rule) and the [causes of commits](backups.md#causes) each have a proof. The model found no gap in the first two, and did not check the third. Rule 10 gained only headings.
+
+## From 6e0b1fb2 on
+
+These too are **a model's judgement**, of changes that it did not write. It read the changed lines of every existing test, and ran only those that it then changed itself.
+
+**No fault test had its limits, timing or seed eased.** One had its workload changed: see the restores below.
+
+| Change | Verdict |
+|---|---|
+| `seat/zonecheck_test.go` | Its two tests went with the seats' own pinging of routers. The new ones, and `zoneloss`'s, cover the same cases: no routers, one that answers, and one that dies late |
+| The scrub's `isLocked` | Stricter where a lock is required, but a mapping that was partly resident counted as freed. **Restored:** `lockOf` is now strict both ways |
+| A thread counts as full at 85%, not 60% | Changed on purpose. The test's first case moved from 0.5 to 0.8, just under the new threshold |
+| `TestOnlyWhatCanShowADrawWaitsForIt` first calls `setval` | As strict. That makes each case's value unlogged, which is when it must still wait |
+| `TestASequenceGivesNoValueTwiceAcrossAFailover` | Stricter. A further client uses up the logged values |
+| Four refusals now use `SERIALIZABLE` | On purpose (rule 39). No test then gave a second shard to a `REPEATABLE READ` block that began with a write. **Restored** in `wideOnRetry` |
+| `trust_test.go`, `state_test.go`, `apart_test.go` | On purpose: routers now repeat the DDL that these refused. Each case gave way to one that must still be refused, and two were added. `LISTEN` is now refused in code, so it has a round of its own |
+| `code_test.go`: a block that only sets `search_path` | It now works, but no test compared that with PostgreSQL. **Restored** in `testDDLInCode` |
+| `batches_test.go`, `classify_test.go`, `from_query_test.go` | On purpose: `pg_catalog.pg_constraint` hides guards, and the statements that left the lists now work. Each has a test of what it does |
+| The control plane's tests pass `--use-spare-room` | As strict, and one requires the refusal without it |
+| `dev restores` looks buyers up on replicas | The sale's index is now asynchronous, and only such lookups use it. A lookup with no watermarks asks every shard, so this **can pass without that index**. The receipts' synchronous index is checked as before |
+| The simulations | Their checks are the same. Routers now report silent zones, so each seed plays another history |
+| The relay's, leases', upgrade's and host's tests; changed signatures | As strict or stricter |
+
+| Rule | Verdict |
+|---|---|
+| 1, [logged values](logged-draws.md) | **One hole, now closed:** a table whose long name PostgreSQL had cut short. Partitions, identities, domains' defaults, triggers, rules and computed arguments are listed or untame. `setval` and `ALTER SEQUENCE` can't lower a page's position under a transaction that has drawn |
+| 1, [each lease is a grant](../bugs/fenced-writer-reads-stale-rows.md) | No gap found, with release 0.3.1 in any of the three seats. No test on a real cluster strikes within those 50 ms |
+| [21a](async-indexes.md) | No gap found in the listings, the deliveries or the watermarks. The SQL, sweeps and chunk moves were not checked |
+| [38](notifications.md) | No gap found in the router's part. The decoder's and the log's were not checked |
+| [39](wide-transactions.md) | No gap found in how snapshots are taken and required. A failover amid such a transaction was not tried |
+
+**G4** now allows an entry to be in the outbox, for an asynchronous index only. **B6** and **H25** promise more, and **B9** is new.
