@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
@@ -18,7 +19,8 @@ type agreement struct{ *executor.Env }
 
 func (a agreement) check(ddl *plan.Plan, sql string) error {
 	return a.checkWith(func() error {
-		return cmp.Or(a.compareBranches(ddl), a.compareStoredTimes(sql), a.compareAddedColumns(sql), a.compareCopies(ddl), a.compareRebuilt(sql))
+		return cmp.Or(a.compareBranches(ddl), a.compareStoredTimes(sql), a.compareBounds(sql), a.compareAddedColumns(sql),
+			a.compareCopies(ddl), a.compareRebuilt(sql))
 	})
 }
 
@@ -89,12 +91,32 @@ func (a agreement) compareStoredTimes(sql string) error {
 	if len(a.Tx.Shards()) < 2 || !timeword.InCode(sql) {
 		return nil
 	}
-	// Both queries cover all that is new, so it is enough that one agrees. The first may have old rows on
-	// only some shards, and the second may have times that release 0.1.0 let differ.
-	if err := a.agree(storedTimesSQL+txn.RecentlyDefined, plan.ErrTimeWord); !errors.Is(err, plan.ErrTimeWord) {
+	return a.agreeOnNew(storedTimesSQL, plan.ErrTimeWord)
+}
+
+// agreeOnNew is agree for a digest of catalogs' rows, of which only this transaction's matter. Both queries cover all that is new, so
+// it is enough that one agrees. The first may have old rows on only some shards, and the second may have what an earlier release let differ.
+func (a agreement) agreeOnNew(sql string, refusal error) error {
+	if err := a.agree(sql+txn.RecentlyDefined, refusal); !errors.Is(err, refusal) {
 		return err
 	}
-	return a.agree(storedTimesSQL, plan.ErrTimeWord)
+	return a.agree(sql, refusal)
+}
+
+// boundsSQL digests the partitions' bounds. It names no table to pg_get_expr, which would lock it.
+const boundsSQL = `SELECT pg_catalog.md5(pg_catalog.string_agg(bound, '' ORDER BY bound)) FROM (
+	SELECT xmin, pg_catalog.concat_ws(' ', relname, pg_catalog.pg_get_expr(relpartbound, 0)) FROM pg_catalog.pg_class WHERE relpartbound IS NOT NULL
+) AS defined (author, bound)`
+
+var errBounds = pgmsg.Unsupported("a partition's bound that has another value on each shard is not supported",
+	"Compute it first, and write it as a literal.")
+
+// compareBounds follows DDL that every shard has run. Each has evaluated the bounds itself, and they may read the clock or a table.
+func (a agreement) compareBounds(sql string) error {
+	if sql = strings.ToLower(sql); len(a.Tx.Shards()) < 2 || !strings.Contains(sql, "partition") || !strings.Contains(sql, "values") {
+		return nil
+	}
+	return a.agreeOnNew(boundsSQL, errBounds)
 }
 
 var errUnequalCopies = pgmsg.Unsupported("the copies of this reference table differ between shards",

@@ -1,0 +1,31 @@
+package differential
+
+import (
+	"fmt"
+	"testing"
+
+	"zoneproof/internal/pgsql"
+)
+
+// Otherwise a row would be refused on one shard and not on another, and to drop the partition would remove other rows on each.
+func TestAPartitionHasTheSameBoundsOnEveryShard(t *testing.T) {
+	t.Parallel()
+	w := startServers(t, 2).twins(t, "public")
+	w.create(`CREATE TABLE marks (n bigint); INSERT INTO marks VALUES (100);
+		CREATE FUNCTION mark() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT coalesce(max(n), 0) FROM marks';
+		CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
+		CREATE TABLE readings (k int, n bigint) PARTITION BY RANGE (n); CREATE TABLE loose (k int, n bigint);
+		CREATE TYPE mood AS ENUM ('calm', 'cross'); CREATE TABLE moods (k int, mood mood) PARTITION BY LIST (mood)`, "readings", "loose", "moods")
+	for _, bound := range []string{"mark()", "random(1, 1e15)", "extract(epoch FROM clock_timestamp()) * 1e6"} {
+		for _, form := range []string{"CREATE TABLE part PARTITION OF readings", "ALTER TABLE readings ATTACH PARTITION loose"} {
+			sql := fmt.Sprintf("%s FOR VALUES FROM (%s) TO (MAXVALUE)", form, bound)
+			w.cluster.refused(sql, "DO $$ BEGIN "+sql+"; END $$", "SELECT run("+pgsql.Literal(sql)+")")
+		}
+	}
+	w.each(lines(`
+		CREATE TABLE low PARTITION OF readings FOR VALUES FROM (MINVALUE) TO (2 * 5)
+		SELECT run('ALTER TABLE readings ATTACH PARTITION loose FOR VALUES FROM (10) TO (' || mark() || ')')
+		CREATE TABLE calm PARTITION OF moods FOR VALUES IN ('calm', NULL)
+		INSERT INTO readings SELECT g, g FROM generate_series(1, 30) g
+		SELECT count(*) FROM low`)...)
+}
