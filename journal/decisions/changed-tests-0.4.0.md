@@ -44,7 +44,7 @@ These too are **a model's judgement**, of changes that it did not write. It read
 | `code_test.go`: a block that only sets `search_path` | It now works, but no test compared that with PostgreSQL. **Restored** in `testDDLInCode` |
 | `batches_test.go`, `classify_test.go`, `from_query_test.go` | On purpose: `pg_catalog.pg_constraint` hides guards, and the statements that left the lists now work. Each has a test of what it does |
 | The control plane's tests pass `--use-spare-room` | As strict, and one requires the refusal without it |
-| `dev restores` looks buyers up on replicas | The sale's index is now asynchronous, and only such lookups use it. A lookup with no watermarks asks every shard, so this **can pass without that index**. The receipts' synchronous index is checked as before |
+| `dev restores` looks buyers up on replicas | The sale's index is now asynchronous, and only such lookups use it. A lookup with no watermarks asks every shard, so this could pass without that index. **Restored:** it first waits for them. The receipts' synchronous index is checked as before |
 | The simulations | Their checks are the same. Routers now report silent zones, so each seed plays another history |
 | The relay's, leases', upgrade's and host's tests; changed signatures | As strict or stricter |
 
@@ -53,7 +53,7 @@ These too are **a model's judgement**, of changes that it did not write. It read
 | 1, [logged values](logged-draws.md) | **One hole, now closed:** a table whose long name PostgreSQL had cut short. Partitions, identities, domains' defaults, triggers, rules and computed arguments are listed or untame. `setval` and `ALTER SEQUENCE` can't lower a page's position under a transaction that has drawn |
 | 1, [each lease is a grant](../bugs/fenced-writer-reads-stale-rows.md) | No gap found, with release 0.3.1 in any of the three seats. No test on a real cluster strikes within those 50 ms |
 | [21a](async-indexes.md) | No gap found in the listings, the deliveries or the watermarks. The SQL, sweeps and chunk moves were not checked |
-| [38](notifications.md) | No gap found in the router's part. The decoder's and the log's were not checked |
+| [38](notifications.md) | No gap found in the router, the decoder or the log. A door's bookmarks were not checked |
 | [39](wide-transactions.md) | No gap found in how snapshots are taken and required. A failover amid such a transaction was not tried |
 
 **G4** now allows an entry to be in the outbox, for an asynchronous index only. **B6** and **H25** promise more, and **B9** is new.
