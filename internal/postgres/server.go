@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,9 +39,24 @@ type Server struct {
 // It first sets aside what follows the last whole record, and forgets every timeline that has none.
 func (i *Instance) Start(ctx context.Context) (*Server, error) { return i.start(ctx) }
 
-// StartOnSlowDisk is Start for a disk whose syncs may be slow. After a kill, it syncs the whole file system once, and not each file.
+// StartOnSlowDisk is Start for a disk whose syncs may be slow. If they are, a start after a kill syncs the whole file system once, and not each file.
+// That waits for other programs' writes too, so it is no gain otherwise.
 func (i *Instance) StartOnSlowDisk(ctx context.Context) (*Server, error) {
+	if !isAlwaysSlow(func() error { return workspace.Sync(i.Data.Path(datadir.ControlFile)) }) {
+		return i.start(ctx)
+	}
 	return i.start(ctx, "--recovery-init-sync-method=syncfs")
+}
+
+// isAlwaysSlow reports whether a thousand such syncs would outlast a winner's second try. It tries a few, since one may only have waited for a core.
+func isAlwaysSlow(sync func() error) bool {
+	const tries, slow = 4, 5 * time.Millisecond
+	for range tries {
+		if began := time.Now(); sync() == nil && time.Since(began) < slow {
+			return false
+		}
+	}
+	return true
 }
 
 func (i *Instance) start(ctx context.Context, args ...string) (*Server, error) {

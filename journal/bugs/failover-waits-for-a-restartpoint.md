@@ -18,9 +18,12 @@ With more WAL it looks again at each later try, whose wait doubles. The kill is 
 With 80 tables and their indexes at 200 ms a sync, the next write came after 14.6 s, against 88 s before, in one run each.
 
 **A failed attempt** took over 90 s. After a kill, PostgreSQL syncs each of its thousand files in turn, and the other seat had been killed for a promotion that ran out of time.
-So any start that follows a late promotion now uses one `syncfs`, and the try after a restart gets 12 s.
+So a start that follows a late promotion now uses one `syncfs`, and the try after a restart gets 12 s.
 
-**Cost.** The restart ends the winner's replica reads and empties its buffers. `syncfs` also waits for other programs' writes to that file system.
+**Cost.** The restart ends the winner's replica reads and empties its buffers.
+
+**A second failed attempt** used `syncfs` after every late promotion, even one that was late for its replay. It also waits for other programs' writes. On a crowded disk, where a thousand files took 0.6 s in turn,
+one was seen to take 4 s, and `TestWrongPromotionByReplayedPosition` lost its winner's second try in three runs of four. So it is used only if four syncs in a row take 5 ms or more.
 
 **Fix** of most of the rest. Replicas [begin each restartpoint ahead](../decisions/promotions.md#beginning-it-ahead), and a planned failover takes no checkpoint.
 
