@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 )
 
@@ -28,4 +29,22 @@ func TestAPartitionHasTheSameBoundsOnEveryShard(t *testing.T) {
 		CREATE TABLE calm PARTITION OF moods FOR VALUES IN ('calm', NULL)
 		INSERT INTO readings SELECT g, g FROM generate_series(1, 30) g
 		SELECT count(*) FROM low`)...)
+}
+
+// Shard 0 has made more objects than the other, as a view's refresh does.
+func TestADefaultNamesOneObjectOnEveryShard(t *testing.T) {
+	t.Parallel()
+	c := startServers(t, 2).twins(t, "public").cluster
+	c.must("CREATE MATERIALIZED VIEW spent AS SELECT 1")
+	c.must("REFRESH MATERIALIZED VIEW spent")
+	c.must("CREATE TABLE named (k int, object regclass); SELECT zoneproof.shard_table('named', 'k')")
+	number := c.must("SELECT 'named'::regclass::oid")[0][0]
+	var err error
+	if c.do(request{sql: "ALTER TABLE named ALTER object SET DEFAULT " + pgsql.Literal(number)}).Code != "0A000" {
+		c.must(keysApart(c).Replace("INSERT INTO named (k) VALUES (KA), (KB)"))
+		if names := c.must("SELECT object::text FROM named"); names[0][0] != names[1][0] {
+			err = fmt.Errorf("the rows name different objects: %s", names)
+		}
+	}
+	knownbug.Expect(t, "stored-number-names-another-object", err, "different objects")
 }

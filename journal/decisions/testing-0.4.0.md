@@ -1,0 +1,28 @@
+# Testing 0.4.0
+
+## The newest SQL
+
+This is **a model's work and judgement**. It wrote none of the features. It ran psql and psycopg on clusters of two to eight shards, beside stock PostgreSQL 18,
+on a machine with a load of over 100. The builds were f85e1b0d and its own fixes. No row was lost, and no commit's outcome was misreported.
+
+| Found | Now |
+|---|---|
+| `RESET SESSION AUTHORIZATION` left `SET ROLE` in force, so a pool that resets so passed one client's role to the next | Fixed: `TestSetRole` |
+| A `DO` block with DDL, or a trigger on `TRUNCATE`, notified once for each shard, and with a backend's pid | Fixed: only shard 0 sends them, and DDL that would notify for each row is refused. `TestNotifications` |
+| The trusted extension `tcn` notifies in C, so no listener heard it | A write that fires it is refused: `TestNotifications` |
+| Each shard evaluated a partition's bound itself, so `FROM (now())` or a function that reads a table gave each another. Some then refused rows that others took | Refused: `TestAPartitionHasTheSameBoundsOnEveryShard`. Bounds that differ already are not found |
+| A `regclass` default that is written as a number | [Open](../bugs/stored-number-names-another-object.md) |
+
+What held:
+
+| Feature | Tried |
+|---|---|
+| Asynchronous indexes | About 29,000 checked lookups in 8 minutes: with a token, 5 s after the write, after a read by key, and of a row that commits keep moving between shards. Meanwhile primaries, routers and zones were killed, paused and cut off, keepers were stalled for 6 s, rows moved, a shard was added and the kind changed, which left it synchronous for 80 s. Also partitions, `COPY`, `MERGE`, disabled triggers and a new unique constraint |
+| Notifications | In those runs, listeners behind a door heard each of 25,000 once, and none of a failed commit. One that read nothing for 35 s got 36 MB in order, through three killed routers and a failover. Also savepoints, cascades and deferred triggers |
+| Snapshots across shards | 940 transactions saw a constant sum in those runs. Also savepoints, cursors, DDL, constraints across shards, and an imported snapshot beside `shard_table` |
+| `SET ROLE` | Policies in prepared and merged queries, sequences, reference tables and dynamic SQL. 19,000 replica reads of one key under two roles, through a door's moves |
+| The guard | One shard took every hash and gave half away, four times, under inserts with computed keys. No row was misplaced |
+| Repeated DDL, and drawn values | An `ALTER TABLE` that adds 1 was applied once or got 40001, alone, in pipelines and in strings, with shard 0 killed under it. 2,700 drawn values through failovers were distinct |
+| DDL in code, materialized views, `WITH ... DELETE` | About 200 statements, after which shards' dumps were compared; refreshes read on replicas; both kinds of dump, a load and an added shard |
+
+Not tried: pgx, vouches and restores, release 0.3.1 beside this one, pgvector, and the order of notifications on shards other than 0.
