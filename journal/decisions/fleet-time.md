@@ -80,3 +80,8 @@ Each wrote 16 MB a second to its disk.
 **Wrong guesses.** That 300,000 would be 60% of two zones: it is over what they serve, so this run shows an overload and not only a failover. And that the set-up would fail again: it took 40 s.
 
 **The rehearsal found another case.** With 6 shards behind three routers of one core, a frozen zone cost 6.9 s. The two routers that were left starved, and for 3 s kept ending their links to healthy nodes as silent.
+
+## After the shared verdict, the asynchronous index and reads that leave a slow replica
+
+**The question:** do those changes hold on hosts that withhold CPU? A verdict after 50 ms of silence may raise false alarms where a round trip takes 15 ms, and one machine can't show that.
+And what is the stall at a rate that two zones do serve? The same shape of fleet runs one sale at 150,000 a second and one at 300,000.
