@@ -18,6 +18,18 @@ type plan struct {
 	pressing bool
 }
 
+// holdAfter follows a hold that was too short. Each one that fails leaves a backlog, which the next must outlast too.
+// So a pressing move gives up early, and tries again once that has gone.
+func (p plan) holdAfter(last time.Duration, needed func() time.Duration) (hold time.Duration, again bool) {
+	switch {
+	case p.asked:
+		return needed(), true
+	case p.pressing:
+		return pressingHold, last < pressingHold
+	}
+	return last, true
+}
+
 // movePause follows a move that was postponed, since each try holds new transactions.
 const movePause = 10 * time.Second
 

@@ -20,6 +20,8 @@ const (
 	// longest hold leaves a request most of rule 13's ten seconds.
 	firstHold, longestHold = 80 * time.Millisecond, 2 * time.Second
 	retryPause             = 250 * time.Millisecond
+	// pressingHold is the longest for a move that only prepares for a fault, which must not cost more than the fault would.
+	pressingHold = 300 * time.Millisecond
 	// watchLimit is longer, since transactions take longer while new ones keep coming.
 	watchLimit = 250 * time.Millisecond
 	// allowance is how long a shutdown may keep the shard waiting. Whatever still writes
@@ -75,15 +77,16 @@ func (s *Seat) carryOut(ctx context.Context, p *primary, plan plan, drain duty.D
 	prepare := p.prepareOnce(s.routers)
 	for hold, deadline := firstHold, time.Now().Add(switchoverPatience); ; {
 		err := s.tryHandover(ctx, p, plan, within(hold, drain), prepare)
-		if (plan.asked || plan.pressing) && errors.Is(err, errStillOpen) {
-			hold = nextHold(ctx, hold, s.routers)
+		again := true
+		if errors.Is(err, errStillOpen) {
+			hold, again = plan.holdAfter(hold, func() time.Duration { return nextHold(ctx, hold, s.routers) })
 		}
 		switch {
 		case err == nil:
 			return nil
 		case p.serving.Err() != nil:
 			return duty.ErrEnded
-		case time.Now().After(deadline) || !chans.Sleep(ctx, retryPause):
+		case !again || time.Now().After(deadline) || !chans.Sleep(ctx, retryPause):
 			return fmt.Errorf("postponed: %w; try again later", err)
 		}
 	}
