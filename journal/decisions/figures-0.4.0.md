@@ -23,3 +23,23 @@ No connection broke, and no commit got 08007.
 
 The medians differ by less than the runs do. The new build's worst cases are worse: four of its five longest stalls came in its first run, in which checkouts also took up to 553 ms between faults.
 That run was not traced, so whether the machine or the build caused it is unknown. The target of 300 ms, and 600 at worst, is missed by both.
+
+## With the shared verdict and the prepared promotion
+
+The same command, and the same way of taking turns. Each build ran its own sale, so the new one's global index is asynchronous. No connection broke, and no commit got 08007.
+
+| Build | Zone | Losses | Returns |
+|---|---|---|---|
+| `af828e4` | Frozen | 810 597 397; 569 558 486; 817 350 407 | 308 300 194; 275 161 203; 355 226 206 |
+| `af828e4` | Cut off | 665 580 554; 476 682 418; 630 659 545 | 246 219 256; 157 152 202; 176 226 157 |
+| `af828e4` | Killed | 680 316 575; 559 498 765; 602 485 617 | 363 221 241; 407 250 376; 408 859 348 |
+| `1d4984f` | Frozen | 558 192 307; 327 289 469; 435 202 372 | 537 162 138; 203 164 161; 230 127 112 |
+| `1d4984f` | Cut off | 477 254 383; 424 195 350; 472 248 183 | 363 165 274; 129 103 219; 183 184 114 |
+| `1d4984f` | Killed | 563 271 474; 235 494 315; 504 298 309 | 291 294 545; 324 350 172; 238 265 180 |
+
+| Median and range of 27 | `af828e4` | `1d4984f` | Target |
+|---|---|---|---|
+| Losses | 569 (316-817) | 327 (183-563) | 300: missed. At worst 600: met |
+| Returns | 241 (152-859) | 184 (103-545) | At worst 350: missed, three times |
+
+The whole run's CPU, with the clients', was 724 s against 718. So a request costs what it did. The first loss of each sale, that of zone a, is the slowest: 472 ms at the median, against 254 and 350.

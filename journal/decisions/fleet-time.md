@@ -85,3 +85,56 @@ Each wrote 16 MB a second to its disk.
 
 **The question:** do those changes hold on hosts that withhold CPU? A verdict after 50 ms of silence may raise false alarms where a round trip takes 15 ms, and one machine can't show that.
 And what is the stall at a rate that two zones do serve? The same shape of fleet runs one sale at 150,000 a second and one at 300,000.
+
+One run of 2fef887e, by the same method. Both sales passed every check, and no checkout was given up.
+**These hosts were quieter:** they withheld 7% of the nodes' CPU, not 17%, and over 30% from 6 machines, not 25. So part of the gain is theirs, and this run can't say how much.
+
+| | 150,000 a second | 300,000 | 300,000 before | The limit |
+|---|---|---|---|---|
+| Longest checkout when zone a froze | 2.7 s | 6.2 s | 45.8 s, in the whole sale | About 0.1 s |
+| When zone b was cut off | 4.6 s | Not run | | |
+| Before any fault | 3.1 s | 2.3 s | | |
+| Checkouts: typical; slowest 1%, ms | 79; 1,638 | 180; 1,439 | 1,439; 22,044 | |
+| Reads on primaries | 26; 974 | 56; 893 | 1,210; 20,214 | |
+| Reads on replicas | 13; 466 | 29; 188 | 43; 509 | |
+
+| **Phases:** half; 90%; last, in ms since zone a froze | 150,000 a second | 300,000 | 300,000 before |
+|---|---|---|---|
+| Elected | 277; 328; 379 | 178; 235; 271 | 228; 527; 1,022 |
+| The winner serves | 347; 418; 534 | 235; 325; 362 | 429; 979; 3,563 |
+| Each router knows | 417; 544; 771 | 305; 414; 641 | |
+| The door has left the zone | 251; 501; 508 | 508; 1,253; 1,259 | 501; 518; 750 |
+| The median request is back under 100 ms | About 1,000 | About 4,500 | Never |
+
+| **In the first 2 s,** at 300,000, % | Computing | In the kernel | Withheld | Waiting for a disk | Idle |
+|---|---|---|---|---|---|
+| Nodes' machines | 25 | 28 | 5 | 1 | 40 |
+| Routers' | 37 | 34 | 8 | 0 | 21 |
+| Applications' | 10 | 15 | 7 | 0 | 68 |
+
+Routers then had 22,645 requests unanswered: 62% between router and node or sent to the lost zone, 29% at the gate, 3% for a backend, 4% gathering and 3% in PostgreSQL. Only 187 waited for a primary.
+
+| **Why the last were last** | |
+|---|---|
+| The last tenth of the promotions | A slower machine at 150,000: 37% withheld, against 6%. The tail is now only 40 to 120 ms |
+| The longest checkouts at 300,000 | A second fault: their shards' primaries changed again, 4 to 7 s into the loss, when four gave way for slowness. Their retries then waited for the pool |
+| The longest when zone b was cut off | A door took 3.1 s to give its session's block up. Why is not known |
+| Those before any fault | Waiting for our own moves. See below |
+
+**What stands in the way.**
+
+1. **The failover is no longer the stall.** Every shard served again after 0.4 to 0.5 s. But doors took up to 1.3 s, the pools filled meanwhile, and they drain slowly because each request's crossings still take as long as before.
+2. **The verdict came after 150 to 250 ms,** not the 60 of one machine. Routers' patience had grown to as much as 110 ms. They raised 10 false alarms between them, and no election before a fault came from one.
+3. **Moves off slow machines stalled their shards for seconds, with no fault.** In 14 s there were 55. The median one took 2.5 s to find its moment, and held writes for up to 2 s again and again: 1,094 requests were waiting for a primary on average.
+   Probably each hold that fails leaves a backlog that the next must outlast. Such a move now holds once for 80 ms and once for 300, and then waits 10 s. That has not run on a fleet.
+4. **Some read-backs went unanswered for over 10 s:** 46 and 259 attempts, of 1.7 and 2.3 million. No other kind did, and a tenth of them are lookups by the asynchronous index. The cause is not known.
+
+The shorter holds, on the uneven rig at 1,400 a second. These are the medians and ranges of 12 runs each, alternately, four at a time:
+
+| Longest checkout, ms | Holds of up to 2 s | Of 0.3 s |
+|---|---|---|
+| While a machine is slow | 1,007 (288-1,517) | 568 (240-2,855) |
+| When a zone is then cut off | 961 (449-2,176) | 779 (584-2,905) |
+| When it returns | 579 (331-728) | 1,205 (286-2,112) |
+
+The returns are worse, but the machine was not quiet. In two of the three rounds of short holds its own host withheld over 330 s, against 74 to 195 s for the long ones. In the third, with 3 s withheld, returns took 286 to 545 ms. So the gain is likely, and not proven.
