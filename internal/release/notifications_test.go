@@ -1,13 +1,11 @@
 package release
 
 import (
-	"context"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/pgsql"
 )
@@ -23,21 +21,12 @@ func TestARollbackClosesListenersAndShowsConsumersNoNotification(t *testing.T) {
 	u.connect(2)
 	listener := u.conn
 	u.query("LISTEN sold")
-	hear := func() (string, error) {
-		ctx, cancel := context.WithTimeout(t.Context(), controltest.Patience)
-		defer cancel()
-		heard, err := listener.WaitForNotification(ctx)
-		if err != nil {
-			return "", err
-		}
-		return heard.Payload, nil
-	}
 	u.connect(2)
 	u.insist("CREATE TABLE fares (price int)")
 
-	u.restart("a", previous)
+	u.restartOnly("node:0a", previous)
 	u.insist("INSERT INTO fares VALUES (1); NOTIFY sold, 'beside an old replica'")
-	heard, err := hear()
+	heard, err := hear(t, listener)
 	require.NoError(t, err)
 	require.Equal(t, "beside an old replica", heard)
 
@@ -46,7 +35,7 @@ func TestARollbackClosesListenersAndShowsConsumersNoNotification(t *testing.T) {
 	u.stream(0, 2)
 	u.lead(0, "c")
 	u.insist("NOTIFY sold, 'after a gap'; INSERT INTO fares VALUES (3)")
-	_, err = hear()
+	_, err = hear(t, listener)
 	require.Equal(t, "72000", pgsql.State(err), err)
 
 	before := u.stream(0, 3)

@@ -133,11 +133,13 @@ func (u *upgrade) replace(zone, binary, refuge string) {
 	u.awaitWhole()
 }
 
-func (u *upgrade) restart(zone, binary string) {
+func (u *upgrade) restart(zone, binary string) { u.restartOnly("zone:"+zone, binary) }
+
+func (u *upgrade) restartOnly(target, binary string) {
 	u.awaitWhole()
 	u.install(binary)
-	u.dev("kill", "zone:"+zone)
-	u.dev("start", "zone:"+zone)
+	u.dev("kill", target)
+	u.dev("start", target)
 }
 
 // blockMigration leaves u.conn in a transaction with a lock that shard 0's migration needs.

@@ -11,6 +11,7 @@ import (
 	"math/bits"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 const (
@@ -96,6 +97,9 @@ func (t *Topology) NodeName(shard int, zone Zone) string {
 
 // RouterName is the name of a router, such as "router:0".
 func RouterName(index int) string { return fmt.Sprintf("router:%d", index) }
+
+// IsRouterName reports whether a name is one of those.
+func IsRouterName(name string) bool { return strings.HasPrefix(name, "router:") }
 
 // ZoneNamed looks up a zone by its name.
 func (t *Topology) ZoneNamed(name string) (Zone, error) {

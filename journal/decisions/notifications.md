@@ -47,3 +47,18 @@ don't make the log sync sooner, as consumers do.
 
 The statement can't be wrapped as the function is. Left alone it would be lost in silence. So PL/pgSQL is stored with a call in its place, as
 it is for `now()`, and routers and the watch of dynamic SQL refuse any other.
+
+### What 0.3.1 stored
+
+Its manual lists `NOTIFY` and `pg_notify` as refused. In code it ran both all the same, even in a read-only transaction. They reached nobody,
+and failed any commit across shards. So a stored trigger may have one, and its writes are now refused. The changelog has a query that finds them.
+
+| Option | Why not |
+|---|---|
+| Rewrite stored bodies in the migration | It needs a second lexer, in SQL. It misses `DO`, dynamic SQL, and what a router of 0.3.1 stores afterwards |
+| Run such code while nobody listens | The first `LISTEN` would then break writes, long after the upgrade |
+| **Refuse it, and list it before the upgrade** | Chosen. No manual allowed it, and `pg_notify` works on both releases |
+
+A router of 0.3.1 still runs such code, and a test showed its write commit unheard. A node can't see PostgreSQL's own notifications. So each
+seat's status says whether such a router is linked, and other routers then refuse `LISTEN` and close their listeners. That status is not in
+the WAL. A router that hears none of those seats for all of the old router's stay would miss it.

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -27,6 +28,9 @@ func (s *Server) publishLocked() {
 		status.Revision = schema.Revision
 	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
+	for p := range s.peers {
+		status.OldRouter = status.OldRouter || !p.conn.Speaks(wire.NotifyVersion) && topology.IsRouterName(p.name)
+	}
 	if now.Primary != nil {
 		status.DoubtsMap, status.AwaitsMap = s.announced.Doubted, s.announced.Waits
 		status.Unindexed = s.unindexed(now)

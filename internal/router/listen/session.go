@@ -22,7 +22,11 @@ import (
 // maxChannels bounds one session's, which a door keeps.
 const maxChannels = 10_000
 
-var errVouched = errors.New("it has been vouched for")
+var (
+	errVouched   = errors.New("it has been vouched for")
+	errOldRouter = errors.New("a router of release 0.3.1 is running")
+	errUpgrading = pgmsg.Unsupported("LISTEN is not supported until every router has been upgraded", "Finish the upgrade.")
+)
 
 // Change is a LISTEN, or an UNLISTEN whose empty channel stands for all.
 type Change struct {
@@ -87,6 +91,9 @@ func (s *Session) Prepare(ctx context.Context, all []Change) error {
 	}
 	if len(next) > maxChannels {
 		return pgmsg.PastLimit("channels that one session listens to", maxChannels, "Use fewer channels, and tell events apart by their payloads.")
+	}
+	if present != nil && s.hub.view.HasOldRouter() {
+		return errUpgrading
 	}
 	if err := s.hub.findPresent(ctx, present); err != nil {
 		return err

@@ -24,7 +24,7 @@ func (s *State) Role() catalog.Role {
 
 // MaySetRole is that of a [guc.Client].
 func (s *State) MaySetRole() error {
-	return terse.Choose[error](s.Catalog().Revision < firstSettingRoles, errCannotSetRole, nil)
+	return terse.Choose[error](s.Catalog().Revision < firstSettingRoles || s.View.Unmigrated(firstSettingRoles), errCannotSetRole, nil)
 }
 
 // followRename gives the session the name that its role has in a catalog.

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -19,6 +18,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/topology"
 )
 
 const (
@@ -135,7 +135,7 @@ func (o *Office) verify(ticket []byte) (g grant, _ error) {
 	if err != nil {
 		return g, err
 	}
-	if !strings.HasPrefix(signer.Subject.CommonName, "router:") {
+	if !topology.IsRouterName(signer.Subject.CommonName) {
 		return g, errors.New("its signer is no router")
 	}
 	if err := o.checkIssuer(signer, s.Chain); err != nil {
