@@ -127,7 +127,7 @@ func (m *Machine) Vouch(now time.Time) error {
 	case !m.proven && m.claim() == (wal.Position{}):
 		return errors.New("this disk is empty; vouch for a seat that holds the data")
 	}
-	m.vouched, m.overruled, m.owesVote = true, m.peersAreLost(), m.owesVote || !m.proven
+	m.vouched, m.overruled, m.owesVote = true, m.PeersAreLost(), m.owesVote || !m.proven
 	forgotten := m.mayBothHaveForgotten() || m.isShunned() || m.state.Ancestry.refuted()
 	follows := m.task.Kind == Follow // which goes on while its leader is only suspected
 	if forgotten || m.mayLoseEpochs() {
@@ -183,15 +183,16 @@ func (m *Machine) AwaitsVouch() bool {
 }
 
 // VouchAcceptsLoss says that a vouch would now be for a disk that is known to be old, or that alone has data.
-func (m *Machine) VouchAcceptsLoss() bool { return m.state.Lost || m.peersAreLost() }
+func (m *Machine) VouchAcceptsLoss() bool { return m.state.Lost || m.PeersAreLost() }
 
 // isShunned says that this seat leads two that have lost data, and that neither follows.
 func (m *Machine) isShunned() bool {
 	peers := m.config.Self.Peers()
-	return m.phase == Leading && m.peersAreLost() && m.peers[peers[0]].last.Phase != Following && m.peers[peers[1]].last.Phase != Following
+	return m.phase == Leading && m.PeersAreLost() && m.peers[peers[0]].last.Phase != Following && m.peers[peers[1]].last.Phase != Following
 }
 
-func (m *Machine) peersAreLost() bool {
+// PeersAreLost says that both last spoke of having lost data.
+func (m *Machine) PeersAreLost() bool {
 	peers := m.config.Self.Peers()
 	return m.peers[peers[0]].last.is(Lost) && m.peers[peers[1]].last.is(Lost)
 }

@@ -10,9 +10,9 @@ import (
 
 func TestADiskIsSlowOnlyIfEachSyncIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		taking := func(milliseconds ...time.Duration) func() error {
+		taking := func(milliseconds ...int) func() error {
 			return func() error {
-				time.Sleep(milliseconds[0] * time.Millisecond)
+				time.Sleep(time.Duration(milliseconds[0]) * time.Millisecond)
 				milliseconds = milliseconds[1:]
 				return nil
 			}

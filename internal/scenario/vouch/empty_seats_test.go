@@ -88,3 +88,24 @@ func TestAVouchForANewDiskLeavesTheLeadWithTheStream(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{1, 30}, got.keys)
 }
+
+// A pause stands for a replay that outlasts a winner's usual 3 s. To give way would spend the vouch.
+func TestOneVouchOutlastsALongReplay(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	primary, kept, other := c.Primary(0), c.Replicas(0)[0], c.Replicas(0)[1]
+	c.useRouterOf(kept)
+	c.await("CREATE TABLE IF NOT EXISTS orders (id bigint)")
+	c.Kill(other.Name)
+	require.NoError(t, c.beneath(kept, "SELECT pg_wal_replay_pause()"))
+	c.await("INSERT INTO orders VALUES (1)")
+	c.Kill(primary.Name)
+	c.Start(c.LoseMark(c.Wipe(primary.Name, other.Name)...)...)
+	c.awaitWhy("vouch for " + kept.Name)
+
+	c.vouchFor(kept)
+	time.Sleep(4 * time.Second)
+	c.eventually(func() error { return c.beneath(kept, "SELECT pg_wal_replay_resume() WHERE pg_is_in_recovery()") })
+	c.WaitWhole()
+	c.await("SELECT 1 / count(*) FROM orders")
+}
