@@ -597,3 +597,32 @@ The eight cases of access were also run on clusters that release 0.3.0 had made.
 
 Its load and checker were run again on 03c01a2c, which has all but [one fix](../bugs/rollback-outruns-the-recall-of-locks.md) of 0.3.1, with plain faults, power cuts, heavy writes and wrong clocks. All four held.
 Of 114 staged cases, 109 were right there, and two showed known issues. Three could not stage their fault.
+
+## A check of the quicker failover, on 88099e1d and c0b809c1
+
+A model that wrote none of it ran the earlier testers' load and checker, on three shards and a busy machine. **No promise that they judge was broken.**
+
+| Commit | Transactions | Faults | Elections | Verdicts acted on | Yields | Steps of moves, and joins | Planted lies found |
+|---|---|---|---|---|---|---|---|
+| 88099e1d | 87,712 | 32 | 90 | 64 | 0 | 22, 1 | 59 of 59 |
+| afcb257a, with the fix below | 80,624 | 29 | 67 | 28 | 5 | None | None planted |
+| c0b809c1 | 96,814 | 32 | 86 | 49 | 4 | 30, 1 | 59 of 59 |
+
+Nodes and zones were killed, paused and cut off, also one way, for 60 to 200 ms, and one just after another. Seats returned with old or empty disks, and voters crashed just after their vote.
+The control plane was down in about a third of the faults. The second run had fewer kinds of fault, and added DDL. It and the third also starved zones of CPU.
+
+- **Held** in the first and the last: A1, B2, B4, B5, C1, C3, C5, C6, C8, D1, D2, D7, D8, E1 to E5, E7, F1 to F8, F10, F11, G1, G3, G6, H2, H3, H7, H13, H14, H22, H23, I3, I7, I10 to I12, J3, J4, J8, N1, N4, N6, N10 and N11. A15 held in its one trial.
+- **Not checked:** all others. There were no power cuts, disk faults, vouches, wrong clocks, backups or older releases. Nothing counted the reads that left a slow replica. Routers that retire under a pledge were only read in the code.
+
+Three loads were aimed at single proofs:
+
+| Aim | Result |
+|---|---|
+| [Acknowledging across a fork](uneven.md#acknowledging-across-a-fork), with forks on a segment's edge, crashes of the seat, and a second failover | None of 57,317 acknowledged inserts was lost in 164 elections |
+| [The lease](../bugs/fenced-writer-reads-stale-rows.md), with a primary and its router cut off from the replicas, on links of 0 to 70 ms | None of 174,413 reads was stale in 28 elections. A build with no lease failed within two. A first version of this load had passed that build too |
+| [Repeated DDL](uneven.md#ddl), under 29 faults | Each of 296 statements was applied once or not at all, as its client was told |
+
+No sequence gave a value twice there. But neither did one in a build that took every value for durable, so that shows little.
+
+**One bug, since fixed,** cost time and no data. A seat that had stored a new epoch for its starting PostgreSQL, and then won, waited 3 s in its promotion for a replay that had stopped.
+`TestPostgresFindsTheEpochThatItsSeatStoredThoughTheLeaderIsLost` covers it.
