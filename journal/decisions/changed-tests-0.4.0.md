@@ -28,9 +28,9 @@ No promise was removed or renumbered.
 
 ## From 6e0b1fb2 on
 
-These too are **a model's judgement**, of changes that it did not write. It read the changed lines of every existing test, and ran only those that it then changed itself.
+These too are **a model's judgement**, of changes up to 4ef70bc6 that it did not write. It read the changed lines of every existing test, and ran only those that it then changed itself.
 
-**No fault test had its limits, timing or seed eased.** One had its workload changed: see the restores below.
+**No fault test had its limits, timing or seed eased.** Two had their workloads changed with the product: the restores and the rollback below.
 
 | Change | Verdict |
 |---|---|
@@ -46,6 +46,8 @@ These too are **a model's judgement**, of changes that it did not write. It read
 | The control plane's tests pass `--use-spare-room` | As strict, and one requires the refusal without it |
 | `dev restores` looks buyers up on replicas | The sale's index is now asynchronous, and only such lookups use it. A lookup with no watermarks asks every shard, so this could pass without that index. **Restored:** it first waits for them. The receipts' synchronous index is checked as before |
 | The simulations | Their checks are the same. Routers now report silent zones, so each seed plays another history |
+| `TestARollbackClosesListenersAndShowsConsumersNoNotification` first rolls back one node, not its zone | On purpose, since an old router now closes every listener. It requires the same |
+| `requireEnd` in `wal/dir_test.go` | As strict. It assumed a record's size, and now asks PostgreSQL whether one ends there |
 | The relay's, leases', upgrade's and host's tests; changed signatures | As strict or stricter |
 
 | Rule | Verdict |
