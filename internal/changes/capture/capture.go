@@ -201,6 +201,10 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty, own *session) {
 		if d.Primary != nil && c.Yield != nil {
 			c.Yield(ctx)
 		}
+		if d.Primary != nil {
+			// A term may end before PostgreSQL or brake writes one, and so may every one after it. If it lasts, others follow.
+			jobs.Go(func() { _ = t.landmark(ctx) })
+		}
 		t.persist(ctx, "extend the change log", t.extend)
 	})
 	for peer := range c.Seat.Peers() {
