@@ -43,3 +43,18 @@ The same command, and the same way of taking turns. Each build ran its own sale,
 | Returns | 241 (152-859) | 184 (103-545) | At worst 350: missed, three times |
 
 The whole run's CPU, with the clients', was 724 s against 718. So a request costs what it did. The first loss of each sale, that of zone a, is the slowest: 472 ms at the median, against 254 and 350.
+
+## At 60% of what each build serves
+
+    scripts/time-stalls '' '--only frozen' '--only cut-off' '--only killed'
+
+This is the load that the targets are set for. The new build serves more, and so was offered more. No connection broke, and no commit got 08007.
+
+| Median and range | `af828e4` | `fd38146` | Target |
+|---|---|---|---|
+| What two zones serve, a second; 9 sales | 4,416 (3,735-5,525) | 6,051 (4,741-6,328) | |
+| Losses, ms; 27 | 629 (415-1,105) | 507 (271-903) | 300, at worst 600: both missed |
+| Returns; 27 | 293 (187-837) | 251 (120-694) | At worst 350: missed |
+
+The machine grew quicker during the series. In its last round, the quietest for both, the rates were 5,504 and 6,164. So 1.1 times is surer than 1.4.
+The stall follows the load: the same build took 327 ms at 2,800 a second, and 507 at about 3,600. What is left is the backlog, which [a retry's place](after-the-vote.md) and [held reads](zone-verdict.md) did not shorten.
