@@ -125,3 +125,25 @@ func TestWinnerWithAHoleInItsWALKeepsItsData(t *testing.T) {
 	require.ErrorIs(t, err, wal.ErrInvalid)
 	require.Equal(t, at, p.onDisk())
 }
+
+// A handover waits for as long as the log seems to go on.
+func TestAPromotedLogGoesOnOnlyAsFarAsItWasWritten(t *testing.T) {
+	t.Parallel()
+	p, replicas := newShard(t, 1, map[string]string{"autovacuum": "off"})
+	next := replicas[0]
+	p.value("SELECT pg_switch_wal()")
+	p.insert(10)
+	next.await(p)
+	next.promote(3)
+	before := next.position()
+	next.insert(1)
+	next.server.Kill()
+
+	log := wal.Dir(next.Data.WALDir())
+	end := next.onDisk()
+	for at, want := range map[wal.Position]bool{before: true, {Epoch: 3, LSN: before.LSN.PageStart()}: true, end: false, {Epoch: 3, LSN: end.LSN.PageStart() + 8192}: false} {
+		goesOn, err := log.GoesOn(at)
+		require.NoError(t, err)
+		require.Equal(t, want, goesOn, "at %s of %s", at, end)
+	}
+}

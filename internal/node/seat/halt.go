@@ -28,13 +28,13 @@ func (s *Seat) halt(ctx context.Context, p *primary, successor election.Seat, aw
 	return false
 }
 
-// hasUnsentWAL reads the log's files, since a starved walsender may be far behind them. A recycled segment would always seem to have some.
+// hasUnsentWAL reads the log's files, since a starved walsender may be far behind them.
 func (s *Seat) hasUnsentWAL(p *primary, peer election.Seat) bool {
 	f := p.feeds[peer].Load()
-	if f == nil || s.postgres.RecyclesWAL() {
+	if f == nil {
 		return false
 	}
-	unsent, err := s.postgres.Data.HasTail(wal.Position{Epoch: p.epoch, LSN: wal.LSN(f.flushed.Load())})
+	unsent, err := wal.Dir(s.postgres.Data.WALDir()).GoesOn(wal.Position{Epoch: p.epoch, LSN: wal.LSN(f.flushed.Load())})
 	return unsent && err == nil // waiting mends no disk
 }
 
