@@ -56,6 +56,8 @@ That step gave the successor only 20 ms to get the last WAL, which 10 ms between
 
 I took that to be enough, and one yield in nine still rewound. The node knew only of the WAL that a starved walsender had sent. So it now
 freezes PostgreSQL, and reads the log's files. It kills if nothing follows the successor's position, and otherwise thaws and looks again.
+It reads only as far as the next page's header. At first it read the whole segment, which a promotion fills with copies of the fork's page. So a quiet shard's
+second handover used up all its looks, and took 315 to 390 ms until the next seat led. It now takes 22 to 40.
 No handover rewound in the 14 that followed, though nor did 9 of the old build's beside them. A test holds the walsenders to show the case.
 
 A planned failover off a slow machine first failed again and again, since its transactions outlast the hold of 80 ms. It also kept a yield
