@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,8 +31,9 @@ type Server struct {
 // Start returns once the server answers.
 func Start(t testing.TB) Server {
 	t.Helper()
-	_, source, _, _ := runtime.Caller(0)
-	program, err := exec.Command(filepath.Join(filepath.Dir(source), "../../../../scripts/minio-bin")).Output()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	require.NoError(t, err)
+	program, err := exec.Command(filepath.Join(strings.TrimSpace(string(root)), "scripts/minio-bin")).Output()
 	require.NoError(t, err, "run scripts/minio-bin to see why")
 	address, dir := fmt.Sprint("127.0.0.1:", pgtest.FreePort(t)), t.TempDir()
 	cmd := exec.Command(strings.TrimSpace(string(program)), "server", "--quiet", "--address", address, filepath.Join(dir, "data"))
