@@ -11,7 +11,7 @@ on a machine with a load of over 100. The builds were f85e1b0d and its own fixes
 | A `DO` block with DDL, or a trigger on `TRUNCATE`, notified once for each shard, and with a backend's pid | Fixed: only shard 0 sends them, and DDL that would notify for each row is refused. `TestNotifications` |
 | The trusted extension `tcn` notifies in C, so no listener heard it | A write that fires it is refused: `TestNotifications` |
 | Each shard evaluated a partition's bound itself, so `FROM (now())` or a function that reads a table gave each another. Some then refused rows that others took | Refused: `TestAPartitionHasTheSameBoundsOnEveryShard`. Bounds that differ already are not found |
-| A `regclass` default that is written as a number | [Open](../bugs/stored-number-names-another-object.md) |
+| A `regclass` default that is written as a number | [Refused](../bugs/stored-number-names-another-object.md) |
 
 What held:
 

@@ -2,9 +2,11 @@ package differential
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
-	"zoneproof/internal/lab/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"zoneproof/internal/pgsql"
 )
 
@@ -39,12 +41,29 @@ func TestADefaultNamesOneObjectOnEveryShard(t *testing.T) {
 	c.must("REFRESH MATERIALIZED VIEW spent")
 	c.must("CREATE TABLE named (k int, object regclass); SELECT zoneproof.shard_table('named', 'k')")
 	number := c.must("SELECT 'named'::regclass::oid")[0][0]
-	var err error
-	if c.do(request{sql: "ALTER TABLE named ALTER object SET DEFAULT " + pgsql.Literal(number)}).Code != "0A000" {
-		c.must(keysApart(c).Replace("INSERT INTO named (k) VALUES (KA), (KB)"))
-		if names := c.must("SELECT object::text FROM named"); names[0][0] != names[1][0] {
-			err = fmt.Errorf("the rows name different objects: %s", names)
-		}
+	c.must("CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; CREATE TYPE pair AS (a int, b regclass)")
+	for _, sql := range lines(`
+		ALTER TABLE named ALTER object SET DEFAULT '$N'
+		ALTER TABLE named ALTER object SET DEFAULT $N
+		ALTER TABLE named ALTER object SET DEFAULT $N::bigint
+		ALTER TABLE named ALTER object SET DEFAULT ($N - 1 + 1)::regclass
+		ALTER TABLE named ADD objects regclass[] DEFAULT '{$N}'
+		ALTER TABLE named ADD pair pair DEFAULT '(1,$N)'
+		ALTER TABLE named ADD CHECK (object <> '$N'::regclass)
+		ALTER TABLE named ADD CHECK (object <> $N)
+		ALTER TABLE named ADD CHECK (object <> '$N')
+		CREATE INDEX ON named (k) WHERE object = '$N'::regclass
+		CREATE POLICY own ON named USING (object = $N::regclass)
+		CREATE TRIGGER own BEFORE INSERT ON named FOR EACH ROW WHEN (NEW.object = '$N'::regclass) EXECUTE FUNCTION nothing()
+		CREATE DOMAIN known AS regclass DEFAULT '$N'
+		CREATE FUNCTION given(object regclass DEFAULT '$N') RETURNS text RETURN object
+		CREATE FUNCTION known() RETURNS text RETURN '$N'::regclass
+		DO $$ BEGIN EXECUTE 'ALTER TABLE named ALTER object SET DEFAULT ' || $N; END $$`) {
+		c.refused(strings.ReplaceAll(sql, "$N", number))
 	}
-	knownbug.Expect(t, "stored-number-names-another-object", err, "different objects")
+	c.must(`ALTER TABLE named ALTER object SET DEFAULT 'named', ADD n serial, ADD who regrole DEFAULT current_user::text::regrole,
+		ADD CHECK (object <> 0 AND object <> 'spent'::regclass AND n < 100000);
+		CREATE VIEW users_objects AS SELECT oid::regclass FROM pg_class WHERE oid >= 16384`)
+	c.must(keysApart(c).Replace("INSERT INTO named (k) VALUES (KA), (KB)"))
+	require.Equal(t, [][]string{{"named"}, {"named"}}, c.must("SELECT object::text FROM named"))
 }

@@ -20,7 +20,7 @@ type agreement struct{ *executor.Env }
 func (a agreement) check(ddl *plan.Plan, sql string) error {
 	return a.checkWith(func() error {
 		return cmp.Or(a.compareBranches(ddl), a.compareStoredTimes(sql), a.compareBounds(sql), a.compareAddedColumns(sql),
-			a.compareCopies(ddl), a.compareRebuilt(sql))
+			a.compareStoredObjects(), a.compareCopies(ddl), a.compareRebuilt(sql))
 	})
 }
 
