@@ -62,6 +62,8 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.StringVar(&config.Trace, "trace", "", "leave the history, logs, CPU and waits of each run of the losses in this `folder`")
 	flags.IntVar(&config.Shards, "shards", 0, "number of shards (default 1, or one to two cores for peak and the stalls)")
 	flags.IntVar(&config.Cores, "cores", 0, "cores that the servers share (default half of the machine's, at most 6)")
+	flags.IntVar(&config.Clients, "clients", 0, "clients of a closed loop, in place of a search for each side's best number")
+	flags.IntVar(&config.Backends, "backends", 0, "backends in the pool of the peer's primary, in place of a search for the best number")
 	flags.IntVar(&config.Rate, "rate", 0, "requests a second for the stalls, neighbours and calm, in place of a search for the capacity")
 	flags.Float64Var(&config.Load, "load", 0, "share of the capacity for those (default 0.6, or 0.8 for calm)")
 	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), "the sale: mixed has five reads to a checkout, and browsing twenty")

@@ -55,6 +55,9 @@ type Config struct {
 	Shards int `json:"shards,omitempty"`
 	// Cores is how many the servers share. Zero means half of the machine's, and at most six.
 	Cores int `json:"cores"`
+	// Clients, if set, replaces the search for each side's best number in a closed loop, and Backends that for the peer's best pool.
+	Clients  int `json:"clients,omitempty"`
+	Backends int `json:"backends,omitempty"`
 	// Rate, if set, replaces Load.
 	Rate int `json:"rate,omitempty"`
 	// Load is the share of capacity at which faults and neighbours are measured. Zero means each experiment's own.
@@ -90,8 +93,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("--side is %q: use %s or %s", c.Side, Ours, Peer)
 	case c.Duration <= 0 || c.Repeats < 1 || c.Faults < 1:
 		return errors.New("--duration, --repeats and --faults must be positive")
-	case c.Shards < 0 || c.Cores < 0 || c.Rate < 0 || c.BallastMB < 0:
-		return errors.New("--shards, --cores, --rate and --ballast must not be negative")
+	case c.Shards < 0 || c.Cores < 0 || c.Rate < 0 || c.BallastMB < 0 || c.Clients < 0 || c.Backends < 0:
+		return errors.New("--shards, --cores, --rate, --clients, --backends and --ballast must not be negative")
 	case !(c.Load >= 0 && c.Load <= 1):
 		return fmt.Errorf("--load is %v: use a share of capacity, such as 0.6", c.Load)
 	case !(c.Stolen >= 0 && c.Stolen <= thief.Most):
@@ -113,6 +116,7 @@ type bench struct {
 	summary                  *Summary
 	// capacities remembers the latest search, for the experiments that run at a share of it.
 	capacities map[shape]int
+	tunings    map[string]tuning
 }
 
 // shape is what is started for one trial.
@@ -129,7 +133,7 @@ func Run(ctx context.Context, binary string, config Config, progress io.Writer) 
 	if err := cmp.Or(config.validate(), err); err != nil {
 		return nil, err
 	}
-	b := &bench{Config: config, binary: binary, progress: progress, capacities: map[shape]int{}}
+	b := &bench{Config: config, binary: binary, progress: progress, capacities: map[shape]int{}, tunings: map[string]tuning{}}
 	if b.pgBin, err = workspace.FindBin(); err != nil {
 		return nil, err
 	}

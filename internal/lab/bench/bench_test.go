@@ -17,6 +17,7 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/terse"
 )
 
 func TestSmallRunFillsItsRowsAndLeavesNothing(t *testing.T) {
@@ -115,6 +116,16 @@ func TestSearchEndsJustUnderTheLimit(t *testing.T) {
 	found, err := search(limit, func(int) (bool, error) { return false, nil })
 	require.NoError(t, err)
 	assert.Zero(t, found)
+}
+
+func TestClimbFindsThePeakOnEitherSide(t *testing.T) {
+	for peak, want := range map[int]int{1: 4, 8: 8, 32: 32, 128: 128, 4096: 256} {
+		found, err := climb(32, 4, 256, func(n int) (float64, error) { return float64(min(n, peak)) / float64(max(n, peak)), nil })
+		require.NoError(t, err)
+		assert.Equal(t, want, found)
+	}
+	_, err := climb(32, 4, 256, func(n int) (float64, error) { return 1, terse.Choose(n == 32, nil, errNoneServed) })
+	assert.ErrorIs(t, err, errNoneServed)
 }
 
 func TestCostsAreJudgedByTheMedianAndStallsByTheWorst(t *testing.T) {

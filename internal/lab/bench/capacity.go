@@ -49,11 +49,13 @@ func (t *trial) perCore(ctx context.Context) error {
 // searchCapacity starts from what a closed loop achieves. best is nil if no rate held.
 func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, best *measurement, _ error) {
 	step := min(t.Duration, longestStep)
-	guess, err := t.measure(ctx, step/2, t.saturating(t.Workload, guessClients))
+	closed := t.saleLoop(ctx, what, t.Workload, guessClients)
+	closed.fixed = true // an open loop has as many clients as it needs
+	guess, err := t.tuned(ctx, closed, step/2)
 	if err != nil {
 		return 0, nil, err
 	}
-	steps := []string{fmt.Sprintf("closed loop %.0f", guess.rate())}
+	steps := []string{fmt.Sprintf("closed loop of %s %.0f", guess.tuning, guess.rate())}
 	capacity, err = search(int(0.9*guess.rate()), func(rate int) (bool, error) {
 		config := t.steady(0, t.Workload)
 		config.Rate = rate

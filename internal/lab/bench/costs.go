@@ -67,9 +67,9 @@ func (t *trial) commit(ctx context.Context) error {
 }
 
 func (t *trial) saturate(ctx context.Context, workload onsale.Workload, r *row) error {
-	m, err := t.measure(ctx, t.Duration, t.saturating(workload, saturatingClients))
+	m, err := t.tuned(ctx, t.saleLoop(ctx, string(workload), workload, saturatingClients/2), t.Duration)
 	if err == nil {
-		t.report(fmt.Sprint(saturatingClients, " clients"), m)
+		t.report(string(workload), m)
 		t.note(r, m.cpu())
 	}
 	return err

@@ -42,18 +42,19 @@ func pick(n int) int { return 1 + rand.IntN(n) }
 // drills measures each in turn, with a third of the clients in each zone.
 func (t *trial) drills(ctx context.Context, drills ...drill) error {
 	for _, d := range drills {
-		m, err := t.drill(ctx, d)
+		measure := func(_ int, span time.Duration) (*measurement, error) { return t.drill(ctx, d, span) }
+		m, err := t.tuned(ctx, loop{name: d.name, clients: d.clients, fixed: true, measure: measure}, t.Duration)
 		if err != nil {
 			return fmt.Errorf("%s: %w", d.name, err)
 		}
-		t.report(fmt.Sprintf("%s, %d clients", d.name, d.clients), m)
+		t.report(d.name, m)
 		t.note(&row{name: d.name + ", per s"}, m.rate())
 		t.note(&row{name: "  µs each, " + d.name}, m.cpu())
 	}
 	return nil
 }
 
-func (t *trial) drill(ctx context.Context, d drill) (*measurement, error) {
+func (t *trial) drill(ctx context.Context, d drill, span time.Duration) (*measurement, error) {
 	if err := t.awaitQuiet(ctx); err != nil {
 		return nil, err
 	}
@@ -65,7 +66,7 @@ func (t *trial) drill(ctx context.Context, d drill) (*measurement, error) {
 		clients[i] = &client{index: i}
 		group.Go(func() error { return clients[i].repeat(ctx, measuring, urls[i%len(urls)], d) })
 	}
-	err := t.span(ctx, m, t.Duration)
+	err := t.span(ctx, m, span)
 	stop()
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return nil, err

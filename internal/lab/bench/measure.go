@@ -33,6 +33,7 @@ type measurement struct {
 	// Of the requests that were due in the span. With several sales, the worst.
 	p50, p99 time.Duration
 	sales    []*sale
+	tuning   tuning // of a closed loop that was tuned
 }
 
 // steady describes a sale with no faults, on one shard of the peer's or all of zoneproof's.
@@ -47,6 +48,13 @@ func (t *trial) saturating(workload onsale.Workload, clients int) onsale.Config 
 	config := t.steady(0, workload)
 	config.Clients, config.Connections = clients, (clients+1)/2
 	return config
+}
+
+// saleLoop is a closed loop of a sale, whose search begins with that many clients.
+func (t *trial) saleLoop(ctx context.Context, name string, workload onsale.Workload, clients int) loop {
+	return loop{name: name, clients: clients, measure: func(clients int, span time.Duration) (*measurement, error) {
+		return t.measure(ctx, span, t.saturating(workload, clients))
+	}}
 }
 
 // measure runs sales side by side, and measures a span after they have all warmed up.
@@ -164,6 +172,9 @@ func (t *trial) report(what string, m *measurement) {
 		if name != "" {
 			shares = append(shares, fmt.Sprintf("%s %.0f", name, m.cpu(part(p))))
 		}
+	}
+	if m.tuning.clients > 0 {
+		what += ", " + m.tuning.String()
 	}
 	var waits string
 	if m.p99 > 0 {

@@ -28,10 +28,11 @@ type peer struct {
 	tls      string     // the folder of the certificate
 	shards   [][]*stock // the primary first
 	proxy    *network.Network
+	backends int // in each primary's pool
 }
 
 func startPeer(ctx context.Context, t *trial) (*peer, error) {
-	p := &peer{trial: t, password: rand.Text(), tls: filepath.Join(t.dir, "tls")}
+	p := &peer{trial: t, password: rand.Text(), tls: filepath.Join(t.dir, "tls"), backends: t.usualBackends()}
 	if err := p.start(ctx); err != nil {
 		return nil, errors.Join(err, p.close())
 	}

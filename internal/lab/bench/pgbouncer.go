@@ -1,11 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
 
 	"zoneproof/internal/creds"
 )
@@ -15,8 +19,10 @@ const (
 	oldestMinor = 21
 	// PgBouncer takes up to two fifths of the peer's CPU, and none of them should be the bottleneck.
 	coresPerPrimaryBouncer, coresPerStandbyBouncer = 2, 6
-	// The backends of one server, which its PgBouncers divide. A commit holds one until a standby has it.
-	writingBackends, readingBackends = 128, 18
+	// The backends of a primary, unless they are tuned, and the most of a standby. A commit holds one until a standby has it.
+	writingBackends, readingBackends = 64, 18
+	// bouncerSweep is how often PgBouncer closes the backends that it has too many of.
+	bouncerSweep = time.Second / 3
 )
 
 // findPgBouncer returns the path and version of the one on PATH.
@@ -63,31 +69,60 @@ log_disconnections = 0
 log_stats = 0
 `
 
-// startBouncers starts several that share one port, since each has one thread.
-func (s *stock) startBouncers(ctx context.Context, role part) error {
-	coresEach, backends := coresPerPrimaryBouncer, writingBackends
-	if role == replicaPostgres {
-		coresEach = coresPerStandbyBouncer
+// usualBackends is the size of a primary's pool, unless that is tuned.
+func (t *trial) usualBackends() int { return cmp.Or(t.Backends, writingBackends) }
+
+// bouncerFile names a file of one of a server's PgBouncers.
+func bouncerFile(i int, suffix string) string { return fmt.Sprintf("pgbouncer-%d.%s", i, suffix) }
+
+// configureBouncers writes the settings of several that share one port, since each has one thread.
+func (s *stock) configureBouncers() (count int, err error) {
+	coresEach, backends := coresPerPrimaryBouncer, s.backends
+	if s.role == replicaPostgres {
+		coresEach, backends = coresPerStandbyBouncer, min(backends/2, readingBackends)
 	}
-	if role == replicaPostgres || s.trial.experiment.readOnly {
-		backends = readingBackends
+	count = max(s.trial.Cores/s.trial.shards/coresEach, 1)
+	for i := range count {
+		err = errors.Join(err, s.workspace.WriteFile(bouncerFile(i, "ini"), fmt.Sprintf(bouncerConfig, s.workspace.ProgramPath(), postgresPort,
+			s.address, bouncerPort, bouncerFile(i, "pid"), creds.CertificateFile, creds.KeyFile, max(backends/count, 1), 2*idleConnections)))
 	}
-	count := max(s.trial.Cores/s.trial.shards/coresEach, 1)
+	return count, err
+}
+
+func (s *stock) startBouncers(ctx context.Context) error {
+	count, err := s.configureBouncers()
+	if err != nil {
+		return err
+	}
 	// A workspace finds programs from PostgreSQL's folder.
 	binary, err := filepath.Rel(s.trial.pgBin, s.trial.pgBouncer)
 	if err := errors.Join(err, s.workspace.WriteFile("users", fmt.Sprintf("%q %q\n", peerRole, s.password))); err != nil {
 		return err
 	}
 	for i := range count {
-		config, pidFile := fmt.Sprintf("pgbouncer-%d.ini", i), fmt.Sprintf("pgbouncer-%d.pid", i)
-		err := s.workspace.WriteFile(config, fmt.Sprintf(bouncerConfig, s.workspace.ProgramPath(), postgresPort, s.address, bouncerPort,
-			pidFile, creds.CertificateFile, creds.KeyFile, max(backends/count, 1), 2*idleConnections))
-		if err != nil {
-			return err
-		}
-		if err := s.launch(ctx, front, bouncerPort, pidFile, binary, s.workspace.ProgramPath(config)); err != nil {
+		if err := s.launch(ctx, front, bouncerPort, bouncerFile(i, "pid"), binary, s.workspace.ProgramPath(bouncerFile(i, "ini"))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// resizePools gives each primary's PgBouncers that many backends in all.
+func (p *peer) resizePools(ctx context.Context, backends int) error {
+	if backends == p.backends {
+		return nil
+	}
+	p.backends = backends
+	for _, s := range slices.Concat(p.shards...) {
+		_, err := s.configureBouncers()
+		for _, program := range s.programs {
+			if program.own == front {
+				err = errors.Join(err, program.Signal(syscall.SIGHUP))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return sleep(ctx, bouncerSweep)
 }

@@ -55,6 +55,7 @@ var peerSettings = map[string]string{
 type stock struct {
 	*peer
 	name      string
+	role      part
 	address   netip.Addr
 	workspace *workspace.Workspace
 	programs  []program
@@ -135,6 +136,7 @@ func (s *stock) furnish() (err error) {
 }
 
 func (s *stock) serve(ctx context.Context, role part, own map[string]string) error {
+	s.role = role
 	path := s.workspace.ProgramPath
 	settings := postgres.DefaultSettings()
 	maps.Copy(settings, peerSettings)
@@ -160,7 +162,7 @@ func (s *stock) serve(ctx context.Context, role part, own map[string]string) err
 	if s.trial.experiment.cramped {
 		return nil
 	}
-	return s.startBouncers(ctx, role)
+	return s.startBouncers(ctx)
 }
 
 // launch starts a program, and waits until it has written its id and the port answers a query.

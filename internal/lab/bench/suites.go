@@ -9,12 +9,14 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // These experiments run other people's benchmarks, unchanged, with all their clients in one zone.
 
+// suiteClients is where the search for their number begins.
 const suiteClients = 32
 
 // suite is a program that makes its own tables and its own load.
@@ -24,6 +26,8 @@ type suite struct {
 	program       string
 	common, setUp []string
 	protocols     []protocol
+	// load gives the arguments for a number of clients and of seconds.
+	load func(clients, seconds int) []string
 	// count finds the number of transactions in a run's output.
 	count *regexp.Regexp
 	// invariant is a query that is true once the runs are over.
@@ -35,16 +39,20 @@ type protocol struct {
 	args []string
 }
 
-func (t *trial) seconds() int { return int(math.Ceil(t.Duration.Seconds())) }
+// flagged is the load of a program with those two flags.
+func flagged(clients, seconds string) func(int, int) []string {
+	return func(c, s int) []string { return []string{fmt.Sprintf(clients, c), fmt.Sprintf(seconds, s)} }
+}
 
 func (t *trial) pgbench(ctx context.Context) error {
 	run := func(mode string) protocol {
-		return protocol{mode, []string{"--no-vacuum", "--max-tries=100", "--protocol=" + mode, fmt.Sprint("--client=", suiteClients), fmt.Sprint("--time=", t.seconds())}}
+		return protocol{mode, []string{"--no-vacuum", "--max-tries=100", "--protocol=" + mode}}
 	}
 	return t.runSuite(ctx, suite{
 		name: "pgbench", program: filepath.Join(t.pgBin, "pgbench"), common: t.system.sale(0).URLs[:1],
 		setUp:     []string{"--initialize", "--quiet", "--scale=8"},
-		protocols: []protocol{run("simple"), run("extended"), run("prepared")},
+		protocols: []protocol{run("prepared"), run("extended"), run("simple")},
+		load:      flagged("--client=%d", "--time=%d"),
 		count:     regexp.MustCompile(`actually processed: (\d+)`),
 		invariant: "SELECT (SELECT sum(delta) FROM pgbench_history) = ALL (SELECT sum(abalance) FROM pgbench_accounts UNION SELECT sum(bbalance) FROM pgbench_branches)",
 	})
@@ -57,7 +65,7 @@ func (t *trial) sysbench(ctx context.Context) error {
 		return err
 	}
 	run := func(name, prepare string) protocol {
-		return protocol{name, []string{"oltp_read_write", "run", "--db-ps-mode=" + prepare, fmt.Sprint("--threads=", suiteClients), fmt.Sprint("--time=", t.seconds())}}
+		return protocol{name, []string{"oltp_read_write", "run", "--db-ps-mode=" + prepare}}
 	}
 	return t.runSuite(ctx, suite{
 		name: "sysbench", program: "sysbench",
@@ -67,7 +75,8 @@ func (t *trial) sysbench(ctx context.Context) error {
 			"--rand-type=uniform", // the default deadlocks, and then times how long PostgreSQL waits to look for that
 		},
 		setUp:     []string{"oltp_read_write", "prepare"},
-		protocols: []protocol{run("simple", "disable"), run("prepared", "auto")},
+		protocols: []protocol{run("prepared", "auto"), run("simple", "disable")},
+		load:      flagged("--threads=%d", "--time=%d"),
 		count:     regexp.MustCompile(`transactions: +(\d+)`),
 		invariant: fmt.Sprintf("SELECT count(*) = %d FROM sbtest1", rows),
 	})
@@ -78,7 +87,10 @@ func (t *trial) runSuite(ctx context.Context, s suite) error {
 		return err
 	}
 	for _, p := range s.protocols {
-		m, err := t.measureSuite(ctx, s, p)
+		// The protocols share a search, which the first makes.
+		m, err := t.tuned(ctx, loop{name: s.name, clients: suiteClients, measure: func(clients int, span time.Duration) (*measurement, error) {
+			return t.measureSuite(ctx, s, slices.Concat(p.args, s.load(clients, int(math.Ceil(span.Seconds())))))
+		}}, t.Duration)
 		if err != nil {
 			return err
 		}
@@ -96,7 +108,7 @@ func (t *trial) runSuite(ctx context.Context, s suite) error {
 }
 
 // measureSuite counts the whole of a run, in which its clients also connect.
-func (t *trial) measureSuite(ctx context.Context, s suite, p protocol) (m *measurement, err error) {
+func (t *trial) measureSuite(ctx context.Context, s suite, args []string) (m *measurement, err error) {
 	if err := t.awaitQuiet(ctx); err != nil {
 		return nil, err
 	}
@@ -104,7 +116,7 @@ func (t *trial) measureSuite(ctx context.Context, s suite, p protocol) (m *measu
 	if m.before, err = t.usage(ctx); err != nil {
 		return nil, err
 	}
-	output, err := s.run(ctx, p.args)
+	output, err := s.run(ctx, args)
 	if err != nil {
 		return nil, err
 	}
