@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"zoneproof/internal/host"
 	"zoneproof/internal/terse"
@@ -23,7 +24,9 @@ const (
 	// leastColdMemory leaves room for the processes of a seat.
 	leastColdMemory = 768 << 20
 	// coldLogBytes keeps the change logs from holding the whole load again.
-	coldLogBytes = 256 << 20
+	coldLogBytes = 64 << 20
+	// These bound the WAL on the disk, of which each side has three copies.
+	coldKeptWAL, coldPeerWAL = "128MB", "2GB"
 )
 
 var (
@@ -38,14 +41,15 @@ func (c Config) coldMB() int { return cmp.Or(c.BallastMB, defaultColdMB) }
 // coldMemory is a seat's, in bytes.
 func (c Config) coldMemory() int64 { return max(int64(c.coldMB())<<20/coldParts, leastColdMemory) }
 
-// coldSettings are those that a host gives a seat with that memory. The peer keeps its own for the WAL's size.
+// coldSettings are those that a host gives a seat with that memory. The peer, which never fails over, has rarer checkpoints.
 func (t *trial) coldSettings() map[string]string {
 	settings := map[string]string{}
 	for _, setting := range host.SeatSettings(t.coldMemory(), math.MaxInt64) {
 		name, value, _ := strings.Cut(setting, "=")
-		if t.side == Ours || name != "max_wal_size" && name != "wal_keep_size" {
-			settings[name] = value
-		}
+		settings[name] = value
+	}
+	if settings["wal_keep_size"] = coldKeptWAL; t.side == Peer {
+		settings["max_wal_size"] = coldPeerWAL
 	}
 	return settings
 }
@@ -68,12 +72,12 @@ func (t *trial) cold(ctx context.Context) (err error) {
 	t.afterClose = c.memory.remove
 	steps := []func(context.Context) error{c.confine, c.stock, c.saturate, c.serveSteadily}
 	if t.side == Ours {
-		steps = append(steps, c.failOver, c.refill, c.backUp, c.split)
+		steps = append(steps, c.failOver, c.loseZone, c.refill, c.split, c.backUp)
 	}
 	if err := inTurn(ctx, steps...); err != nil {
 		return err
 	}
-	return t.till.check(ctx, t.system.sale(0).URLs[0])
+	return errors.Join(c.memory.requireNoKills(), t.till.check(ctx, t.system.sale(0).URLs[0]))
 }
 
 func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
@@ -110,10 +114,11 @@ func (c *coldShard) confine(ctx context.Context) error {
 }
 
 func (c *coldShard) stock(ctx context.Context) error {
+	began := time.Now()
 	if err := c.orders.stock(ctx, c.system.sale(0).URLs[0], c.coldMB()*buyersPerMB, c.side == Ours); err != nil {
 		return err
 	}
-	c.say("%d orders in about %d MB, with %d MB of memory for each seat", c.orders.count(), c.coldMB(), c.coldMemory()>>20)
+	c.say("%d orders in about %d MB, with %d MB of memory for each seat, loaded in %.0f s", c.orders.count(), c.coldMB(), c.coldMemory()>>20, time.Since(began).Seconds())
 	if c.side == Peer {
 		return nil
 	}
@@ -129,8 +134,8 @@ type served struct {
 }
 
 // serve makes so many requests a second, or else as many as are served.
-func (c *coldShard) serve(ctx context.Context, rate int, meanwhile func(context.Context) error) (s served, _ error) {
-	a, err := c.newApplication(ctx, c.system.sale(0).URLs, manyClients)
+func (c *coldShard) serve(ctx context.Context, urls []string, rate int, meanwhile func(context.Context) error) (s served, _ error) {
+	a, err := c.newApplication(ctx, urls, manyClients)
 	if err != nil {
 		return s, err
 	}
@@ -168,7 +173,7 @@ func (c *coldShard) walPosition(ctx context.Context, a *application) (position i
 func (s *served) walForAWrite() float64 { return ratio(float64(s.wal)/1e3, float64(s.writes)) }
 
 func (c *coldShard) saturate(ctx context.Context) error {
-	s, err := c.serve(ctx, 0, undisturbed)
+	s, err := c.serve(ctx, c.system.sale(0).URLs, 0, undisturbed)
 	if err != nil {
 		return err
 	}
@@ -181,7 +186,7 @@ func (c *coldShard) saturate(ctx context.Context) error {
 
 func (c *coldShard) serveSteadily(ctx context.Context) error {
 	const replicas = 2
-	s, err := c.serve(ctx, cmp.Or(c.Rate, coldRate), undisturbed)
+	s, err := c.serve(ctx, c.system.sale(0).URLs, cmp.Or(c.Rate, coldRate), undisturbed)
 	if err != nil {
 		return err
 	}

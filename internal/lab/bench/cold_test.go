@@ -12,8 +12,8 @@ func TestBothSidesOfAColdShardHaveAHostsBuffers(t *testing.T) {
 	}
 	assert.Equal(t, "375MB", of(Ours)["shared_buffers"])
 	assert.Equal(t, "375MB", of(Peer)["shared_buffers"])
-	assert.Contains(t, of(Ours), "max_wal_size")
-	assert.NotContains(t, of(Peer), "max_wal_size", "the peer keeps its rarer checkpoints")
+	assert.Equal(t, "512MB", of(Ours)["max_wal_size"])
+	assert.Equal(t, "2GB", of(Peer)["max_wal_size"], "the peer has rarer checkpoints")
 }
 
 func TestAnOldOrdersNoteFollowsFromItsKey(t *testing.T) {

@@ -20,33 +20,80 @@ import (
 )
 
 // splitShare is enough of a cold shard for dozens of steps.
-const splitShare = 0.1
+const splitShare = 0.02
 
 var (
-	coldFailover = &row{name: "  longest at a switchover, ms", target: target{under, 300, false}, worst: true}
-	coldAfter    = &row{name: "  p99 from then on, ms", worst: true}
-	coldCopy     = &row{name: "  a copy, % of the disk's speed", target: target{atLeast, 50, false}}
-	coldBackup   = &row{name: "  a backup, % of the disk's speed", target: target{atLeast, 50, false}}
+	coldFailover  = &row{name: "  longest at a switchover, ms", target: target{under, 300, false}, worst: true}
+	coldAfter     = &row{name: "  p99 from then on, ms", worst: true}
+	coldLoss      = &row{name: "  longest at a zone's loss, ms", target: target{under, 600, false}, worst: true}
+	coldAfterLoss = &row{name: "  p99 with that zone down, ms", worst: true}
+	coldCopy      = &row{name: "  a copy, % of the disk's speed", target: target{atLeast, 50, false}}
+	coldBackup    = &row{name: "  a backup, % of the disk's speed", target: target{atLeast, 50, false}}
 	// At this rate, half of 47 GB of these rows move in 30 minutes.
 	coldMove = &row{name: "  rows moved a second", target: target{atLeast, 28_000, false}}
 )
 
-func (c *coldShard) awaitScrubbed(ctx context.Context) error {
-	return c.ours.AwaitShard(ctx, 0, func(s dev.Shard) bool {
-		return s.Whole() && !slices.ContainsFunc(s, func(p dev.Process) bool { return p.Scrubbing })
-	})
+// patiently repeats a wait, whose own limit is meant for small shards, for as long as the data takes at 5 MB a second.
+func (c *coldShard) patiently(wait func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		for deadline := time.Now().Add(time.Duration(c.coldMB()/5) * time.Second); ; {
+			if err := wait(ctx); !errors.Is(err, dev.ErrNotReady) || time.Now().After(deadline) {
+				return err
+			}
+		}
+	}
 }
 
-// failOver shows what a new primary's cold cache costs.
-func (c *coldShard) failOver(ctx context.Context) error {
-	s, err := c.serve(ctx, cmp.Or(c.Rate, coldRate), func(ctx context.Context) error { return c.switchover(ctx, "0") })
+func (c *coldShard) awaitScrubbed(ctx context.Context) error {
+	return c.patiently(func(ctx context.Context) error {
+		return c.ours.AwaitShard(ctx, 0, func(s dev.Shard) bool {
+			return s.Whole() && !slices.ContainsFunc(s, func(p dev.Process) bool { return p.Scrubbing })
+		})
+	})(ctx)
+}
+
+// disturb serves steadily through a failover, and so shows what a new primary's cold cache costs too.
+func (c *coldShard) disturb(ctx context.Context, what string, urls []string, longest, p99 *row, fault func(context.Context) error) error {
+	s, err := c.serve(ctx, urls, cmp.Or(c.Rate, coldRate), fault)
 	if err != nil {
 		return err
 	}
-	c.say("from a switchover on: %s", s.waits)
-	c.note(coldFailover, s.waits.percentile(100))
-	c.note(coldAfter, s.waits.percentile(99))
+	c.say("from %s on: %s", what, s.waits)
+	c.note(longest, s.waits.percentile(100))
+	c.note(p99, s.waits.percentile(99))
+	return nil
+}
+
+func (c *coldShard) failOver(ctx context.Context) error {
+	err := c.disturb(ctx, "a switchover", c.ours.urls, coldFailover, coldAfter, func(ctx context.Context) error { return c.switchover(ctx, "0") })
+	if err != nil {
+		return err
+	}
 	return c.awaitScrubbed(ctx)
+}
+
+// loseZone cuts off the primary's. The clients are those of the other two.
+func (c *coldShard) loseZone(ctx context.Context) error {
+	primary, err := c.ours.AwaitPrimary(ctx, 0, 0)
+	if err != nil {
+		return err
+	}
+	act := func(action dev.Action) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := c.ours.apply(ctx, action, "zone:"+primary.Zone)
+			return err
+		}
+	}
+	lost := int(primary.Zone[0] - 'a')
+	if err := c.disturb(ctx, "a zone's loss", slices.Delete(slices.Clone(c.ours.urls), lost, lost+1), coldLoss, coldAfterLoss, act(dev.Cut)); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := inTurn(ctx, act(dev.Heal), c.patiently(c.ours.AwaitWhole), c.awaitScrubbed); err != nil {
+		return err
+	}
+	c.say("that zone is whole and scrubbed %.0f s after its return", time.Since(began).Seconds())
+	return nil
 }
 
 // refill times the copy of a replica that has lost its disk.
@@ -68,27 +115,29 @@ func (c *coldShard) refill(ctx context.Context) error {
 		if _, err := c.ours.apply(ctx, dev.Restart, shard[replica].Name); err != nil {
 			return err
 		}
-		return inTurn(ctx, c.confine, c.ours.AwaitWhole)
+		return inTurn(ctx, c.confine, c.patiently(c.ours.AwaitWhole))
 	})
 }
 
-// backUp restarts the cluster with backups, which the peer lacked, and times the second full one.
+// backUp restarts the cluster with backups, which the peer lacked, and times all that until the first can be restored.
 func (c *coldShard) backUp(ctx context.Context) error {
 	dir, options, place := c.ours.Dir(), c.ours.Options(), filepath.Join(c.dir, "backups")
 	options.Backups = &backup.Settings{Place: place}
 	if err := errors.Join(c.awaitScrubbed(ctx), os.Mkdir(place, 0o700), c.ours.close()); err != nil {
 		return err
 	}
-	again, err := dev.Start(dir, c.binary, options, c.log)
-	if err != nil {
-		return err
-	}
-	c.ours.Supervisor = again
-	if err := inTurn(ctx, again.Boot, c.confine, func(ctx context.Context) error { return again.AwaitRestorable(ctx, time.Now()) }); err != nil {
-		return err
-	}
 	return c.raceDisk("a full backup", coldBackup, func() error {
-		_, err := admin.Remote(c.ours.urls[0]).Backup(ctx, true)
+		again, err := dev.Start(dir, c.binary, options, c.log)
+		if err != nil {
+			return err
+		}
+		c.ours.Supervisor = again
+		began, booted := time.Now(), make(chan error, 1)
+		go func() { booted <- again.Boot(ctx) }() // which waits for that backup, though not for long
+		err = inTurn(ctx, again.AwaitWhole, c.confine, c.patiently(func(ctx context.Context) error { return again.AwaitRestorable(ctx, began) }))
+		if unready := <-booted; !errors.Is(unready, dev.ErrNotReady) {
+			err = errors.Join(err, unready)
+		}
 		return err
 	})
 }

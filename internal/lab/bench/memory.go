@@ -54,6 +54,23 @@ func (m *memoryLimits) confine(seat int, list func() []int) error {
 	return nil
 }
 
+var someKills = regexp.MustCompile(`oom_kill [1-9]\d*`)
+
+// requireNoKills fails if the kernel has killed a process for want of memory, which a failover may have hidden.
+func (m *memoryLimits) requireNoKills() (err error) {
+	if m == nil {
+		return nil
+	}
+	for seat, group := range m.groups {
+		text, unread := os.ReadFile(filepath.Join(group, "memory.oom_control"))
+		if kills := someKills.Find(text); kills != nil {
+			unread = fmt.Errorf("seat %d has run out of memory: %s", seat, kills)
+		}
+		err = errors.Join(err, unread)
+	}
+	return err
+}
+
 // remove comes once their processes have ended.
 func (m *memoryLimits) remove() (err error) {
 	if m == nil {
