@@ -28,6 +28,22 @@ An acknowledged write is on one of those two, unless a second disk has lost data
 
 **What stays.** With the third seat down, the shard still waits for it if the heir's log has diverged or is doubted, or if the giver no longer has the WAL that the heir lacks.
 
+## A winner that is still replaying
+
+**Problem.** All three seats of a large shard were killed, and it [took no write for 88 s](cold-shard.md#wal). A winner that ran out of time had its PostgreSQL killed, as after any failed promotion.
+So each turn threw away one seat's replay, and the shard waited until somebody's doubled patience outlasted a whole one.
+
+| Option | Result |
+|---|---|
+| Don't count time while replay advances | A winner with a long backlog would keep the shard from a seat that is ready. Not built |
+| Never kill before the promotion's signal | A frozen PostgreSQL would stop the shard for good with a zone down. Not built |
+| **Give way as before, but leave it running if replay has reached a later segment during the try** | Chosen |
+
+Nothing has touched that standby yet, so it is as sound as one that was never elected. The node sees the segment among the startup process's open files, since PostgreSQL answers no query before it is consistent.
+A replay that takes a whole try for one segment is still killed.
+
+**Test.** `TestAWinnerThatRunsOutOfTimeKeepsWhatItHasReplayed`.
+
 ## Page images after a promotion
 
 PostgreSQL logs a page whole if its LSN is no later than the redo point that it has in memory. A standby moves that only when it begins a restartpoint. So a promoted one logged no images for a checkpoint whose restartpoint it had not begun, though its peers might replay from there.
