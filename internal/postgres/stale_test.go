@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -282,6 +284,17 @@ func TestCopyInheritsItsLeadersLedger(t *testing.T) {
 }
 
 // The ledger knows of every other page, so the rest must be sown.
+func TestAnUrgentScrubDoesNotPause(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	s := p.keep(func(fault error) { t.Error(fault) })
+	urgent := s.scrubber(s.check)
+	urgent.BytesPerSecond, urgent.Urgent = 1, func() bool { return true }
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // at its pace, one page takes hours
+	defer cancel()
+	require.NoError(t, urgent.Run(ctx))
+}
+
 func TestFirstScrubReadsEachPageOnce(t *testing.T) {
 	t.Parallel()
 	p, _ := newShard(t, 0, quiet)

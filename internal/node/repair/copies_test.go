@@ -50,6 +50,17 @@ func TestOnlyACopyThatNoWriteWaitsForIsPaced(t *testing.T) {
 	require.False(t, isPaced(election.Lead, Peer{Present: true, FreshIn: epoch - 1}))
 }
 
+func TestOnlyAFirstScrubThatASlowLeaderAwaitsIsUrgent(t *testing.T) {
+	isUrgent := func(unscrubbed bool, peer Peer) bool {
+		peer.Present = true
+		return (&Site{Health: &Health{unscrubbed: unscrubbed}}).scrubIsAwaited(shardView{peers: [...]Peer{{}, peer, {}}})
+	}
+	require.True(t, isUrgent(true, Peer{Leads: true, Slow: true}))
+	require.False(t, isUrgent(false, Peer{Leads: true, Slow: true}))
+	require.False(t, isUrgent(true, Peer{Leads: true}))
+	require.False(t, isUrgent(true, Peer{Slow: true}))
+}
+
 func TestProgressGoesByTheRecentPace(t *testing.T) {
 	var p Progress
 	now, left := time.Now(), int64(9000<<20)

@@ -203,7 +203,12 @@ func (s *Scrubber) save(unless wal.LSN) (saved bool) {
 }
 
 func (s *Scrubber) newScrub(after wal.LSN, pace int) scrub.Scrub {
-	return scrub.Scrub{Postgres: s.site.Postgres, Ledger: s.ledger, CatchUp: s.FollowLog, After: after, BytesPerSecond: pace}
+	return scrub.Scrub{Postgres: s.site.Postgres, Ledger: s.ledger, CatchUp: s.FollowLog, After: after, BytesPerSecond: pace, Urgent: func() bool { return look(s.site, s.site.scrubIsAwaited) }}
+}
+
+// scrubIsAwaited says that a slow leader may be waiting for this seat's first scrub, since it yields only to one that has passed that.
+func (s *Site) scrubIsAwaited(v View) bool {
+	return s.Health.unscrubbed && s.anyPeer(v, func(peer Peer) bool { return peer.Leads && peer.Slow })
 }
 
 func (s *Scrubber) scrub(ctx context.Context, after wal.LSN, pace int) error {

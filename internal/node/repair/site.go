@@ -47,7 +47,7 @@ type View interface {
 
 // Peer is what another seat last said of itself.
 type Peer struct {
-	Present, Sick, Damaged, Unscrubbed, LacksData bool
+	Present, Sick, Damaged, Unscrubbed, LacksData, Slow bool
 	// Leads says that this seat follows it.
 	Leads bool
 	// FreshIn is the epoch in which it is a fresh replica, or zero.

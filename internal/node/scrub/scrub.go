@@ -33,6 +33,8 @@ type Scrub struct {
 	After wal.LSN
 	// BytesPerSecond bounds the reading.
 	BytesPerSecond int
+	// Urgent, if set, lifts that bound while it holds.
+	Urgent func() bool
 }
 
 // pass is a Scrub at work.
@@ -101,6 +103,9 @@ func (p *pass) all(ctx context.Context) error {
 func (p *pass) read(ctx context.Context, name string, offset int64, into []byte) (pages int, _ error) {
 	const shortestPause = 20 * time.Millisecond
 	if p.owed >= shortestPause || time.Since(p.paused) > 2*sysmon.Slack {
+		if p.Urgent != nil && p.Urgent() {
+			p.owed = 0
+		}
 		chans.Sleep(ctx, p.owed)
 		p.owed, p.paused = 0, time.Now()
 	}

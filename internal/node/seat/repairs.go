@@ -48,7 +48,7 @@ func (r repaired) Peer(seat election.Seat) repair.Peer {
 	s, peer := r.s, &r.s.conditions.peers[seat]
 	return repair.Peer{
 		Present: peer.present(), Sick: peer.sick, Damaged: peer.Damaged, Unscrubbed: peer.Unscrubbed, FreshIn: peer.freshIn, LogEnd: peer.logEnd,
-		LacksData: s.machine.LacksData(seat), Leads: s.machine.Follows(seat), MetDamage: s.primary != nil && peer.DamageIn == s.primary.epoch,
+		LacksData: s.machine.LacksData(seat), Slow: s.machine.Advisor().IsSlow(seat), Leads: s.machine.Follows(seat), MetDamage: s.primary != nil && peer.DamageIn == s.primary.epoch,
 	}
 }
 
