@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,8 +19,9 @@ import (
 	"zoneproof/internal/link"
 )
 
-// fakeRouter lets every session in, and has each at rest.
+// fakeRouter lets every session in, and leaves each with one cost.
 type fakeRouter struct {
+	cost protocol.Cost
 	conn atomic.Pointer[link.Conn]
 	// delay is how long it takes to hear anything.
 	delay atomic.Int64
@@ -52,7 +54,7 @@ func (r *fakeRouter) dial() net.Conn {
 	go func() {
 		for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
 			if open := new(protocol.Open); frame.Kind == protocol.KindOpen && frame.Decode(open) == nil {
-				conn.Send(protocol.KindOutput, &protocol.Output{Lane: open.Lane, Bookmark: protocol.Bookmark{Cost: protocol.Free, Consumed: 1 << 10, State: []byte{0}}})
+				conn.Send(protocol.KindOutput, &protocol.Output{Lane: open.Lane, Bookmark: protocol.Bookmark{Cost: r.cost, Consumed: 1 << 10, State: []byte{0}}})
 			}
 		}
 	}()
@@ -72,17 +74,30 @@ func (p pipes) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-// withSessions runs a door with 30 of them. After gives the number on each zone's router, after a time.
+func doorTo(names string, cost protocol.Cost) (*Door, map[string]*fakeRouter) {
+	routers, listed := map[string]*fakeRouter{}, protocol.Routers{}
+	for name := range strings.FieldsSeq(names) {
+		routers[name], listed.List = &fakeRouter{cost: cost}, append(listed.List, Router{Name: name, Zone: name[:1]})
+	}
+	return New(Config{
+		Routers:      func() protocol.Routers { return listed },
+		Dial:         func(_ context.Context, r Router) (net.Conn, error) { return routers[r.Name].dial(), nil },
+		LinksPerZone: len(routers) / 3, MaxClients: 30, Log: slog.New(slog.DiscardHandler),
+	}), routers
+}
+
+// withSessions runs a door with 30 of them, at rest. After gives the number in each zone, after a time.
 func withSessions(t *testing.T, zone string, test func(routers map[string]*fakeRouter, after func(time.Duration) [3]int64)) {
+	withRouters(t, zone, "a b c", protocol.Free, func(_ *Door, routers map[string]*fakeRouter, after func(time.Duration) [3]int64) {
+		test(routers, after)
+	})
+}
+
+// withRouters is withSessions for any routers, whose names begin with their zones, and for any cost.
+func withRouters(t *testing.T, zone, names string, cost protocol.Cost, test func(*Door, map[string]*fakeRouter, func(time.Duration) [3]int64)) {
 	synctest.Test(t, func(t *testing.T) {
-		routers := map[string]*fakeRouter{"a": {}, "b": {}, "c": {}}
-		d := New(Config{
-			Routers: func() protocol.Routers {
-				return protocol.Routers{List: []Router{{Name: "a", Zone: "a"}, {Name: "b", Zone: "b"}, {Name: "c", Zone: "c"}}}
-			},
-			Dial: func(_ context.Context, r Router) (net.Conn, error) { return routers[r.Name].dial(), nil },
-			Zone: zone, LinksPerZone: 1, MaxClients: 30, Log: slog.New(slog.DiscardHandler),
-		})
+		d, routers := doorTo(names, cost)
+		d.Zone = zone
 		ctx, stop := context.WithCancel(t.Context())
 		listener := make(pipes)
 		var running sync.WaitGroup
@@ -98,7 +113,7 @@ func withSessions(t *testing.T, zone string, test func(routers map[string]*fakeR
 			require.NoError(t, err)
 			running.Go(func() { _, _ = io.Copy(io.Discard, ours) })
 		}
-		test(routers, func(wait time.Duration) (loads [3]int64) {
+		test(d, routers, func(wait time.Duration) (loads [3]int64) {
 			for end := time.Now().Add(wait); time.Now().Before(end); time.Sleep(tick) {
 				d.active.Store(true)
 			}
