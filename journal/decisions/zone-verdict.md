@@ -68,6 +68,27 @@ load have not been run.
 - A lost zone, while half of another's routers are frozen or run release 0.3.1.
 - A zone that has stuttered in the last five minutes, as far as it has earned patience.
 
+## A door that is short of CPU
+
+On [256 shards](fleet-time.md), doors left a lost zone after up to 0.5 s, and a tenth of them after 1.25 s. Those times were sampled four times a second, so the first
+is not the allowance for a busy router, as we first guessed. Nor is the second the wait of a commit in doubt: in a traced sale through planned failovers and a freeze, no checkout had such a bookmark.
+
+A door excused five ticks in six while its own came late. That made 1.1 s of a block's 0.18. It slowed the verdict too, since the door must miss the router by its round trip
+before it believes that, and the routers withdraw their reports once their links to the zone have ended.
+
+- **Late ticks now count,** up to 40 ms each, unless other routers hear the zone or only one other zone answers. Bytes that the door has yet to read are no silence.
+- **A door is a witness too.** If it has several routers in a zone and all are silent for 0.1 s, open blocks leave with the idle sessions.
+- **All links are judged before any session moves.** Sessions used to go to the lost zone's next router first.
+
+Six shards and 12 routers sold 1,500 a second on 8 cores. The door and the surviving routers were stopped for 8 to 24 ms at a time, with 3 to 9 ms between. Then a zone froze.
+
+| From the command to freeze, which itself took about 0.1 s | The door had left the zone after, ms |
+|---|---|
+| Before | 784; 787; 793; 771 |
+| After | 297; 367; 334; 301 |
+
+The door now logs when sessions leave a router, and how many stay. The fleet's block that ended after 3.1 s is not explained. Its commit may have waited, on the new router, for its shard's new primary.
+
 ## Traffic
 
 A router sends nothing while requests keep all three zones heard, and doesn't tick while every shard rests. Otherwise it pings one node of
