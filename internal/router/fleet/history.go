@@ -39,6 +39,8 @@ func (h *history) note(durable wal.LSN) {
 
 // noteHistory takes a status before the shard's view does. It reports whether that begins a history.
 func (l *nodeLink) noteHistory(status *wire.Status) (begins bool) {
+	l.shard.lockUnsettled()
+	defer l.shard.mu.Unlock()
 	raise(&l.shard.vouch, status.Vouch)
 	if last := &l.shard.view.Load().statuses[l.zone]; !l.greeted || last.Role != status.Role || last.Epoch != status.Epoch {
 		l.doubtHistory()
@@ -79,14 +81,34 @@ func (s *shard) history() *history {
 // Settled returns a position of the shard that this router has known to be
 // durable for 5 s. A token needs no entry at or below it.
 func (f *Fleet) Settled(shard int) wal.LSN {
-	v := f.shard(shard).view.Load()
+	s := f.shard(shard)
+	if known := s.settled.Load(); known != 0 {
+		return wal.LSN(known)
+	}
+	if !s.mu.TryLock() {
+		return s.findSettled()
+	}
+	defer s.mu.Unlock()
+	found := s.findSettled()
+	s.settled.Store(uint64(found))
+	return found
+}
+
+func (s *shard) findSettled() wal.LSN {
+	v := s.view.Load()
 	if v.primary == nil || v.hasRival() {
 		return 0
 	}
-	if h := v.primary.history.Load(); v.primary.conn.Received() > h.doubtedAt.Load() && h.vouch >= f.LatestVouch(shard) {
+	if h := v.primary.history.Load(); v.primary.conn.Received() > h.doubtedAt.Load() && h.vouch >= s.vouch.Load() {
 		return wal.LSN(h.settled.Load())
 	}
 	return 0
+}
+
+// lockUnsettled comes before any change of what findSettled reads. The caller unlocks mu.
+func (s *shard) lockUnsettled() {
+	s.mu.Lock()
+	s.settled.Store(0)
 }
 
 func (f *Fleet) ageDurable(ctx context.Context) {
@@ -94,7 +116,9 @@ func (f *Fleet) ageDurable(ctx context.Context) {
 	for slot := 0; chans.Sleep(ctx, time.Second); slot = (slot + 1) % settleSeconds {
 		for _, s := range f.joined() {
 			if h := s.history(); h != nil {
+				s.lockUnsettled()
 				h.settled.Store(h.samples[slot])
+				s.mu.Unlock()
 				h.samples[slot] = h.durable.Load()
 			}
 		}

@@ -70,6 +70,9 @@ func named(name string) func(wire.Setting) bool {
 }
 
 func (v *Values) index(name string) int {
+	if len(v.List) == 0 {
+		return -1
+	}
 	return slices.IndexFunc(v.List, named(name))
 }
 

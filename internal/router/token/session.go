@@ -47,7 +47,7 @@ func (t *Session) Reset() {
 	if t.before == nil {
 		t.before = new(Token)
 	}
-	t.before.Include(&t.token)
+	t.before.take(&t.token)
 	t.token, t.changed = Token{}, true
 }
 
@@ -111,5 +111,5 @@ func (t *Session) CatchUp(shard int, durable wal.LSN) {
 func (t *Session) ListHot(hot *prefetch.List) {
 	const fewShards = 8
 	prefetch.AddItems(hot, t.token.entries, fewShards)
-	prefetch.AddItems(hot, t.sights, fewShards)
+	prefetch.AddItems(hot, t.sights.shards, cap(t.sights.shards))
 }

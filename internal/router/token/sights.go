@@ -10,7 +10,34 @@ import (
 
 // sights has how far a session has seen into each shard's history, so that no replica shows it less (rule 4).
 // They are no part of its token, which would otherwise change with each read.
-type sights []sight
+type sights struct {
+	all []sight
+	// shards has those of all, in a form that is quick to search. A pooled session soon has a sight of most shards.
+	shards []uint16
+	// pruneAt is the length at which the settled ones are next dropped, and tenured says that any may have a tenure.
+	pruneAt int
+	tenured bool
+}
+
+// of returns a shard's, or nil.
+func (ss *sights) of(shard int) *sight {
+	if i := slices.Index(ss.shards, uint16(shard)); i >= 0 {
+		return &ss.all[i]
+	}
+	return nil
+}
+
+// add drops settled sights only when the list has doubled, so that each costs the same however many there are.
+func (ss *sights) add(s sight, isSettled func(sight) bool) {
+	if len(ss.all) >= ss.pruneAt {
+		ss.all, ss.shards = slices.DeleteFunc(ss.all, isSettled), ss.shards[:0]
+		for _, kept := range ss.all {
+			ss.shards = append(ss.shards, uint16(kept.shard))
+		}
+		ss.pruneAt = 2 * len(ss.all)
+	}
+	ss.all, ss.shards = append(ss.all, s), append(ss.shards, uint16(s.shard))
+}
 
 type sight struct {
 	shard    int
@@ -27,10 +54,8 @@ func (t *Session) isSettled(s sight) bool {
 
 // AfterSights is how far a replica must have replayed for what the session has seen. Source names it.
 func (t *Session) AfterSights(shard int, source any) wal.LSN {
-	for _, s := range t.sights {
-		if s.shard == shard && s.replica != source {
-			return s.position
-		}
+	if s := t.sights.of(shard); s != nil && s.replica != source {
+		return s.position
 	}
 	return 0
 }
@@ -39,7 +64,7 @@ func (t *Session) AfterSights(shard int, source any) wal.LSN {
 // Others says that it has met a commit whose shards are not all known.
 func (t *Session) Unsettled() (shards []int, others bool) {
 	shards = t.codec.Unsettled(&t.token)
-	for _, s := range t.sights {
+	for _, s := range t.sights.all {
 		if !t.isSettled(s) && !slices.Contains(shards, s.shard) {
 			shards = append(shards, s.shard)
 		}
@@ -60,7 +85,7 @@ func (t *Session) Demand() *wire.Demand {
 			}
 		}
 	}
-	for _, s := range t.sights {
+	for _, s := range t.sights.all {
 		if !t.isSettled(s) {
 			add(&demand.Positions, s.shard, s.position)
 		}
@@ -70,14 +95,12 @@ func (t *Session) Demand() *wire.Demand {
 
 // Sight notes the position of a shard's answer. Replica names the one that gave it, or is nil.
 func (t *Session) Sight(shard int, position wal.LSN, replica any) {
-	now := sight{shard: shard, position: position, replica: replica}
-	if i := slices.IndexFunc(t.sights, func(s sight) bool { return s.shard == shard }); i >= 0 {
-		now.position, now.tenure = max(now.position, t.sights[i].position), t.sights[i].tenure
-		t.sights[i] = now
+	if s := t.sights.of(shard); s != nil {
+		s.position, s.replica = max(s.position, position), replica
 		return
 	}
 	// Every fresh replica has what is settled.
-	t.sights = append(slices.DeleteFunc(t.sights, t.isSettled), now)
+	t.sights.add(sight{shard: shard, position: position, replica: replica}, t.isSettled)
 }
 
 // AdoptSight takes one from another router.
@@ -86,11 +109,11 @@ func (t *Session) AdoptSight(shard int, position wal.LSN, tenure owners.Tenure, 
 		t.sightsDoubt = newDoubt()
 	}
 	t.Sight(shard, position, nil)
-	t.sights[slices.IndexFunc(t.sights, func(s sight) bool { return s.shard == shard })].tenure = tenure
+	t.sights.of(shard).tenure, t.sights.tenured = tenure, t.sights.tenured || tenure != 0
 }
 
 // Outruns reports whether the session has written or seen something after a step that a map lacks (rule 32).
 func (t *Session) Outruns(m *owners.Map) bool {
-	return slices.ContainsFunc(t.token.entries, func(e entry) bool { return e.tenure > m.Tenure(e.shard) }) ||
-		slices.ContainsFunc(t.sights, func(s sight) bool { return s.tenure > m.Tenure(s.shard) })
+	return slices.ContainsFunc(t.token.entries, func(e entry) bool { return e.tenure != 0 && e.tenure > m.Tenure(e.shard) }) ||
+		t.sights.tenured && slices.ContainsFunc(t.sights.all, func(s sight) bool { return s.tenure > m.Tenure(s.shard) })
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -51,14 +52,38 @@ func (t *Token) Add(shard int, position wal.LSN) bool {
 // Include makes the token cover all that another does.
 func (t *Token) Include(other *Token) {
 	t.doubt = t.doubt.or(other.doubt)
-	for _, e := range other.entries {
-		if t.Add(e.shard, e.position); e.met {
-			t.Meet(e.shard)
-		}
-		if i, found := t.find(e.shard); found {
-			t.entries[i].tenure = max(t.entries[i].tenure, e.tenure)
-		}
+	if len(other.entries) == 0 {
+		return
 	}
+	merged, ours := make([]entry, 0, len(t.entries)+len(other.entries)), t.entries
+	for _, e := range other.entries {
+		for ; len(ours) > 0 && ours[0].shard <= e.shard; ours = ours[1:] {
+			merged = append(merged, ours[0])
+		}
+		merged = appendOrJoin(merged, e)
+	}
+	merged = append(merged, ours...)
+	t.entries = merged
+}
+
+// take is Include for a token that is then given up.
+func (t *Token) take(other *Token) {
+	if len(t.entries) > 0 {
+		t.Include(other)
+		return
+	}
+	t.entries, t.doubt = other.entries, t.doubt.or(other.doubt)
+}
+
+// appendOrJoin adds an entry whose shard is no lower than the last one's. A position of zero makes no entry of its own.
+func appendOrJoin(entries []entry, e entry) []entry {
+	if n := len(entries); n > 0 && entries[n-1].shard == e.shard {
+		last := &entries[n-1]
+		last.position, last.met, last.tenure = max(last.position, e.position), last.met || e.met, max(last.tenure, e.tenure)
+	} else if e.position != 0 {
+		entries = append(entries, e)
+	}
+	return entries
 }
 
 // Meet makes the token cover, on every shard, the commits that it covers on this one.
@@ -139,24 +164,33 @@ func (c *Codec) MetElsewhere(t *Token, shard int) bool {
 // Encode drops the token's settled entries, and returns its text.
 func (c *Codec) Encode(t *Token) string {
 	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return c.isSettled(t, e) })
-	raw := make([]byte, 0, headerBytes+len(t.entries)*maxEntryBytes+checksumBytes)
-	raw = binary.BigEndian.AppendUint32(append(raw, c.noteTenures(t)), c.cluster)
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	raw := binary.BigEndian.AppendUint32(append((*scratch)[:0], c.noteTenures(t)), c.cluster)
 	for _, e := range t.entries {
 		if raw = appendEntry(raw, e); e.met {
 			raw = appendEntry(raw, entry{shard: e.shard})
 		}
 	}
 	raw = c.appendDigest(raw, t)
-	return encoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+	raw = binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw))
+	*scratch = encoding.AppendEncode(raw, raw)
+	return string((*scratch)[len(raw):])
 }
+
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // noteTenures returns the version that the token then needs. A router hears of a step before any position that follows it.
 func (c *Codec) noteTenures(t *Token) (needed byte) {
 	needed = version
+	var moved *owners.Map
+	if c.Map != nil && c.Map().Moved() {
+		moved = c.Map()
+	}
 	for i := range t.entries {
 		e := &t.entries[i]
-		if c.Map != nil {
-			e.tenure = max(e.tenure, c.Map().Tenure(e.shard))
+		if moved != nil {
+			e.tenure = max(e.tenure, moved.Tenure(e.shard))
 		}
 		if e.tenure > 0 {
 			needed = movedVersion
@@ -178,17 +212,20 @@ func (c *Codec) Merge(t *Token, text string) error {
 	if text == "" {
 		return nil
 	}
-	raw, err := c.open(text)
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	raw, err := c.open(scratch, text)
 	if err != nil {
 		return err
 	}
-	var entries []entry
+	const usualEntryBytes = 6
+	entries := make([]entry, 0, len(raw)/usualEntryBytes)
 	var digest uint64
-	moved := raw[0] == movedVersion
+	moved, shards, sorted := raw[0] == movedVersion, uint64(c.Shards()), true
 	for raw = raw[headerBytes:]; len(raw) > 0; {
 		shard, n := binary.Uvarint(raw)
 		position, m := binary.Uvarint(raw[max(n, 0):])
-		if n <= 0 || m <= 0 || shard >= uint64(c.Shards()) {
+		if n <= 0 || m <= 0 || shard >= shards {
 			return invalid("is malformed")
 		}
 		var tenure uint64
@@ -202,21 +239,28 @@ func (c *Codec) Merge(t *Token, text string) error {
 			digest = withHalf(digest, position)
 			continue
 		}
+		sorted = sorted && (len(entries) == 0 || entries[len(entries)-1].shard <= int(shard))
 		entries = append(entries, entry{int(shard), wal.LSN(position), position == 0, owners.Tenure(tenure)})
 	}
-	var read Token
-	read.Include(&Token{entries: entries})
+	if !sorted {
+		slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.shard, b.shard) })
+	}
+	read := Token{entries: entries[:0]}
+	for _, e := range entries {
+		read.entries = appendOrJoin(read.entries, e)
+	}
 	c.checkDigest(&read, digest)
-	t.Include(&read)
+	t.take(&read)
 	return nil
 }
 
 // open checks a text's envelope, and returns its header and entries.
-func (c *Codec) open(text string) ([]byte, error) {
+func (c *Codec) open(scratch *[]byte, text string) ([]byte, error) {
 	if len(text) > encoding.EncodedLen(headerBytes+topology.MaxShards*maxEntryBytes+checksumBytes) {
 		return nil, invalid("is too long")
 	}
-	raw, err := encoding.DecodeString(text)
+	raw, err := encoding.AppendDecode((*scratch)[:0], []byte(text))
+	*scratch = raw
 	end := len(raw) - checksumBytes
 	switch {
 	case err != nil || end < headerBytes || binary.BigEndian.Uint32(raw[end:]) != crc32.ChecksumIEEE(raw[:end]):
