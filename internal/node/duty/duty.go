@@ -68,6 +68,8 @@ type Primary interface {
 	// Led reports whether its lease shows that no later epoch had served anyone by a past moment.
 	// It may block for a round trip to a replica, or for half a second if none answers.
 	Led(at Moment) bool
+	// Leads reports whether no later epoch had served anyone by the time of the call. It blocks as Led may, and trusts no clock.
+	Leads() bool
 	// Throttle is how long writes must gather before they are let in, while replicas
 	// or the change log lag. It is zero otherwise.
 	Throttle() time.Duration

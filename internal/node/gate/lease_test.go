@@ -99,3 +99,32 @@ func TestGrantsHoldUpEveryOtherEpoch(t *testing.T) {
 	require.True(t, grants.Outlast(t.Context(), 4))
 	require.GreaterOrEqual(t, time.Duration(duty.Now()-began), longest*5/4, "a forgotten grant may be to any epoch")
 }
+
+func TestOnlyALaterProbeShowsThatAnEstablishedPrimaryLeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		probes, verdicts := make(chan uint64, 8), make(chan bool, 1)
+		g := gate.New(func(number uint64) { probes <- number })
+		ctx, end := context.WithCancel(t.Context())
+		go func() { _ = g.Run(ctx, func() (wal.LSN, bool, error) { return 100, true, nil }) }()
+		ask := func() uint64 {
+			go func() { verdicts <- g.Leads() }()
+			return <-probes
+		}
+		earlier := ask()
+		g.Acknowledge(1, gate.Ack{Probe: earlier})
+		require.False(t, <-verdicts, "no round has passed")
+		g.Pass(func(wal.LSN, error) {})
+		g.Acknowledge(1, gate.Ack{Flushed: 100})
+
+		later := ask()
+		g.Acknowledge(1, gate.Ack{Flushed: 200, Probe: earlier, Granted: uint64(duty.Now() + duty.Moment(time.Hour))})
+		synctest.Wait()
+		require.Empty(t, verdicts, "no lease counts")
+		g.Acknowledge(2, gate.Ack{Probe: later})
+		require.True(t, <-verdicts)
+
+		ask()
+		end()
+		require.False(t, <-verdicts)
+	})
+}

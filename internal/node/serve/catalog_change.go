@@ -50,6 +50,8 @@ func (s *Server) answerCatalog(ctx context.Context, d *duty.Duty, get wire.GetCa
 	if get.Unless != 0 && endOf(d) != nil {
 		switch version, err := s.readVersion(d); {
 		case err != nil:
+		case version <= get.Unless && d.Primary != nil && d.Primary.Leads(): // that nothing has changed shows no WAL
+			return answer, nil
 		case version <= get.Unless:
 			_, err = vet(ctx, d)
 			return answer, err

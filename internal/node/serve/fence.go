@@ -45,6 +45,9 @@ func (s *Server) fence(ctx context.Context, primary duty.Primary, asked []wire.R
 	}); err != nil {
 		return answer, err
 	}
+	if !slices.ContainsFunc(asked, func(one wire.Resolve) bool { return one.Since != 0 }) && primary.Leads() {
+		return wire.Answer{Findings: make([]wire.Finding, len(asked))}, nil // with no search, it shows no WAL
+	}
 	durable, err := duty.Wait(ctx, primary)
 	for i := 0; i < len(asked) && err == nil; i++ {
 		var found wire.Answer

@@ -67,6 +67,21 @@ func TestNothingLeavesBeforeTheGate(t *testing.T) {
 	}
 }
 
+func TestAnAnswerThatShowsNoWALNeedsOnlyTheEpochConfirmed(t *testing.T) {
+	n := startNode(t, 4)
+	calls := []wire.Call{{Catalog: &wire.GetCatalog{Unless: math.MaxInt32}}, {Fence: &wire.Fence{Resolves: make([]wire.Resolve, 1)}}}
+	n.seat.shutGate()
+	for _, call := range calls {
+		require.False(t, n.call(call).Unavailable)
+	}
+	search := n.startCall(wire.Call{Fence: &wire.Fence{Resolves: []wire.Resolve{{}, {Since: n.seat.Durable()}}}})
+	n.awaitAtGate(1)
+	n.seat.fenced.Store(true)
+	unconfirmed := []<-chan wire.Answer{search, n.startCall(calls[0]), n.startCall(calls[1])}
+	n.awaitAtGate(len(unconfirmed))
+	requireSilence(t, unconfirmed...)
+}
+
 func TestResultsAfterAWriteAreProvisional(t *testing.T) {
 	n := startNode(t, 2)
 	n.seat.shutGate()

@@ -104,6 +104,7 @@ func (s *seat) openGate() {
 }
 
 func (s *seat) Led(duty.Moment) bool { return !s.fenced.Load() }
+func (s *seat) Leads() bool          { return !s.fenced.Load() }
 
 func (*seat) TellReplicas(func() time.Duration) {}
 

@@ -8,6 +8,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -39,6 +40,8 @@ var (
 // not safe for concurrent use, so a request to several shards takes a copy for each.
 type Ticket struct {
 	Arrived time.Time
+	// Born, unless it is zero, is when the first try of its transaction began. It keeps that place in a node's queue.
+	Born time.Time
 	// Bytes is the memory that the request holds while it waits.
 	Bytes int
 	// Heard is no earlier than the last answer that the request's session had from the shard.
@@ -109,6 +112,16 @@ func (f *Fleet) Primary(ctx context.Context, shard int, t *Ticket) (*Stream, err
 	}
 	t.turn = v.turn
 	return newStream(v.primary, v.epoch, t), nil
+}
+
+// ExpectRetry tells the seat that a failed transaction's retry will come to, or else all that it may.
+func (f *Fleet) ExpectRetry(shard int, retry *wire.Retry) {
+	v := f.shard(shard).view.Load()
+	for _, l := range v.links {
+		if l != nil && (l == v.primary || v.turn == 0) && l.conn.Speaks(wire.RetryVersion) {
+			l.conn.Send(wire.KindCall, wire.Call{Retry: retry})
+		}
+	}
 }
 
 // hold waits for a view whose primary is worth trying.

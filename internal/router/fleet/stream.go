@@ -34,9 +34,10 @@ const minPatience = 50 * time.Millisecond
 // Cancel. A goroutine may send on several streams and then receive from each in
 // turn: each holds about wire.WindowBytes meanwhile.
 type Stream struct {
-	link    *nodeLink
-	epoch   wal.Epoch
-	arrived time.Time
+	link  *nodeLink
+	epoch wal.Epoch
+	// These are its ticket's.
+	arrived, born time.Time
 	// commit is what to ask if the outcome of the Commit is lost.
 	commit wire.Resolve
 	// tagged is when that was chosen, and committing says that the Commit was sent.
@@ -65,7 +66,7 @@ type Stream struct {
 
 func newStream(l *nodeLink, epoch wal.Epoch, t *Ticket) *Stream {
 	l.shard.streams.Add(1)
-	return &Stream{link: l, epoch: epoch, arrived: t.Arrived, changed: sync.Cond{L: &l.mu}, sharing: sharing{heard: t.Heard}}
+	return &Stream{link: l, epoch: epoch, arrived: t.Arrived, born: t.Born, changed: sync.Cond{L: &l.mu}, sharing: sharing{heard: t.Heard}}
 }
 
 // Shard is the stream's shard.
@@ -109,6 +110,9 @@ func (s *Stream) limitPatience(open *wire.Open) {
 	open.Waited = time.Since(s.arrived)
 	if left := max(MaxWait-open.Waited, minPatience); open.Patience == 0 || open.Patience > left {
 		open.Patience = left
+	}
+	if !s.born.IsZero() {
+		open.Waited += max(s.arrived.Sub(s.born), 0)
 	}
 }
 

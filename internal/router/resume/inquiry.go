@@ -40,8 +40,14 @@ type Inquiries struct {
 	call Caller
 
 	mu sync.Mutex
-	// waiting has an entry for each shard that is being asked.
-	waiting map[int][]inquiry
+	// waiting has an entry for each line that has a call under way.
+	waiting map[line][]inquiry
+}
+
+// line has the inquiries that share calls. Evictions have their own, since only a search waits for the gate.
+type line struct {
+	shard    int
+	searches bool
 }
 
 type inquiry struct {
@@ -52,7 +58,7 @@ type inquiry struct {
 
 // NewInquiries returns those of one router.
 func NewInquiries(call Caller) *Inquiries {
-	return &Inquiries{call: call, waiting: map[int][]inquiry{}}
+	return &Inquiries{call: call, waiting: map[line][]inquiry{}}
 }
 
 // Find fences a commit wherever it may be, and returns its fate.
@@ -97,28 +103,29 @@ func (c Commit) places(positions []byte, shards int) map[int]wal.LSN {
 }
 
 func (in *Inquiries) add(shard int, one inquiry) {
+	l := line{shard, one.resolve.Since != 0}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if _, asking := in.waiting[shard]; !asking {
-		go in.ask(shard)
+	if _, asking := in.waiting[l]; !asking {
+		go in.ask(l)
 	}
-	in.waiting[shard] = append(in.waiting[shard], one)
+	in.waiting[l] = append(in.waiting[l], one)
 }
 
-// ask runs until nobody waits for a shard.
-func (in *Inquiries) ask(shard int) {
-	for batch := in.take(shard, nil); len(batch) > 0; batch = in.take(shard, batch) {
+// ask runs until nobody waits in a line.
+func (in *Inquiries) ask(l line) {
+	for batch := in.take(l, nil); len(batch) > 0; batch = in.take(l, batch) {
 		var fence wire.Fence
 		for _, one := range batch {
 			fence.Resolves = append(fence.Resolves, one.resolve)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), callPatience)
-		answer, err := in.call(ctx, shard, wire.Call{Fence: &fence})
+		answer, err := in.call(ctx, l.shard, wire.Call{Fence: &fence})
 		if cancel(); err != nil {
 			continue
 		}
 		for i, one := range batch {
-			verdict := Verdict{Shard: shard, Durable: answer.Durable}
+			verdict := Verdict{Shard: l.shard, Durable: answer.Durable}
 			if i < len(answer.Findings) { // a node of the last release gives none
 				verdict.Finding = answer.Findings[i]
 			}
@@ -129,14 +136,14 @@ func (in *Inquiries) ask(shard int) {
 }
 
 // take returns the next batch, which begins with those that are left of the last.
-func (in *Inquiries) take(shard int, left []inquiry) []inquiry {
+func (in *Inquiries) take(l line, left []inquiry) []inquiry {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	all := slices.DeleteFunc(slices.Concat(left, in.waiting[shard]), func(one inquiry) bool { return one.ctx.Err() != nil })
+	all := slices.DeleteFunc(slices.Concat(left, in.waiting[l]), func(one inquiry) bool { return one.ctx.Err() != nil })
 	n := min(len(all), maxBatch)
-	in.waiting[shard] = all[n:]
+	in.waiting[l] = all[n:]
 	if n == 0 {
-		delete(in.waiting, shard)
+		delete(in.waiting, l)
 	}
 	return all[:n:n]
 }

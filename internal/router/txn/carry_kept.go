@@ -23,6 +23,7 @@ type keeping struct {
 	newDraws []string
 	// evicted has the claims of the evictions that the door knows to be under way.
 	evicted []byte
+	opening wire.Opening
 }
 
 type sight struct {
@@ -74,6 +75,10 @@ func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 	if claims := c.evictedClaims(); !slices.Equal(claims, k.evicted) {
 		k.evicted, keeps = claims, append(keeps, protocol.Keep{Key: []byte{resume.KeptEvictions}, Value: claims})
 	}
+	if s := &co.seniority; s.isOpen() && s.opening != k.opening {
+		k.opening = s.opening
+		keeps = append(keeps, protocol.Keep{Key: []byte{resume.KeptOpening}, Value: number(number(nil, uint64(s.shard)), uint64(s.opening))})
+	}
 	k.sights, k.newDraws = k.sights[:0], nil
 	return co.Channels.Keeps(keeps)
 }
@@ -104,6 +109,11 @@ func (c *Carried) Adopt(kind byte, name, value []byte) error {
 		}
 	case resume.KeptDraw:
 		co.unheard.add(int(n%shards), string(name)) // a door's word for a level could use up a sequence
+	case resume.KeptOpening:
+		if opening, _ := binary.Uvarint(value[max(size, 0):]); n < uint64(co.View.Map().Shards()) {
+			co.seniority = seniority{shard: int(n), opening: wire.Opening(opening)}
+			c.kept.opening = co.seniority.opening
+		}
 	case resume.KeptEvictions:
 		c.kept.evicted = slices.Clone(value)
 		for size := len(wire.Claim{}); len(value) >= size && len(c.evictions) < maxEvictions; value = value[size:] {

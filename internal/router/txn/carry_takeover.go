@@ -58,7 +58,9 @@ func (s *State) CheckMoved() error {
 // Arrived says when the running round came to another router. Nobody knows for how much of the time since it has run,
 // and for how much it has waited. So all counts where it must wait for a primary (rule 13), but it gets some time elsewhere.
 func (c *Carried) Arrived(at time.Time) {
-	c.round.arrived = at
+	if c.round.arrived = at; c.lost && c.co.seniority.opening != 0 {
+		c.co.seniority.born = at // it began no later
+	}
 	c.co.Waiting.cover(time.Now().Add(-min(time.Since(at), fleet.MaxWait/2)))
 }
 

@@ -21,7 +21,7 @@ type fakeDoor struct {
 	*fakeCluster
 	learned, bookmarked time.Time
 	left                error
-	arrived             time.Time
+	arrived, born       time.Time
 	// leaderless is a shard with no primary, if it is not zero.
 	leaderless int
 }
@@ -39,7 +39,7 @@ func (d *fakeDoor) Bookmarked() (time.Time, time.Time) { return d.bookmarked, d.
 
 func (d *fakeDoor) Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error) {
 	stream, err := d.fakeCluster.Primary(ctx, shard, t)
-	d.arrived = t.Arrived
+	d.arrived, d.born = t.Arrived, t.Born
 	return claimedStream{stream, d.learned}, err
 }
 

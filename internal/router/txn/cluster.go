@@ -25,6 +25,7 @@ type Cluster interface {
 	RoundTrip(shards []int) time.Duration
 	Orphaned() bool
 	Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error)
+	ExpectRetry(shard int, retry *wire.Retry)
 	// Replica returns nil if none will do.
 	Replica(shard int, t *fleet.Ticket) Stream
 	AddEntries(ctx context.Context, shard int, entries []wire.Entry, t fleet.Ticket) error

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"hash/maphash"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,8 +8,6 @@ import (
 	"zoneproof/internal/router/share"
 	"zoneproof/internal/wire"
 )
-
-var statementSeed = maphash.MakeSeed()
 
 // joins reports whether a new part's transaction keeps others waiting on another shard
 // meanwhile. The parts of one read of many shards hold nothing that matters.
@@ -40,16 +37,20 @@ func (x *exchange) visit() (err error) {
 	} else if p.open.Begin != "" || x.has(wire.Writes) {
 		request.Kind = share.Write
 	}
-	// The text of a simple query has its values in it, so it would tell every one apart.
-	if i := slices.IndexFunc(x.request.Steps, func(step wire.Step) bool { return step.Op == wire.Bind }); i >= 0 && request.Kind == share.Write {
-		request.Statement = maphash.String(statementSeed, x.request.Steps[i].SQL)
+	if request.Kind == share.Write {
+		request.Statement = uint64(wire.OpeningOf(0, x.request.Steps))
+	}
+	if request.Kind == share.Write && p.open.Scope == wire.OneKey && !p.open.Joins {
+		x.ticket.Born = co.seniority.begin(x.ticket.Arrived, p.shard, wire.OpeningOf(p.open.Key, x.request.Steps))
 	}
 	if shard := co.fleet.Shard(p.shard); shard.Admitting {
 		request.Epoch = shard.Epoch
 	}
 	p.visit.Leave(x.started)
 	p.visit, err = co.referee.Enter(x.started, &co.pooled, request)
-	p.open.Patience = p.visit.Patience
+	if p.open.Patience = p.visit.Patience; err != nil {
+		co.seniority = seniority{} // a refusal is meant to let others go first
+	}
 	return err
 }
 
@@ -63,7 +64,9 @@ func (x *exchange) noteWait(reply *wire.Reply) {
 	x.co.heard.note(x.part.shard, now)
 	x.co.HearTime(reply, x.started, now)
 	x.part.visit.Waited += now.Sub(x.started)
-	x.part.visit.Overloaded = reply.Outcome == wire.Overloaded
+	if x.part.visit.Overloaded = reply.Outcome == wire.Overloaded; x.part.visit.Overloaded {
+		x.co.seniority = seniority{}
+	}
 }
 
 // origin is what a connection shares with the others of its pool.
@@ -71,4 +74,5 @@ type origin struct {
 	host        netip.Addr
 	application string
 	pooled      share.Connection
+	seniority   seniority
 }

@@ -273,6 +273,7 @@ func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 	tx := &co.Tx
 	tx.Dynamic.Excuse()
 	e = co.carried.blame(co.blameStep(e))
+	co.seniority.failed = e.Code == pgmsg.CodeRetry || co.seniority.failed
 	over := tx.ending || !tx.explicit
 	lost := slices.ContainsFunc(tx.parts, func(p *part) bool { return p.stream == nil })
 	switch {
@@ -301,6 +302,9 @@ func (co *Coordinator) endTransaction(committed bool) {
 	co.Tx.abandon()
 	co.Tx.levels.End(&co.levels, committed)
 	co.EndClock()
+	if retry := co.seniority.end(committed); retry != nil {
+		co.fleet.ExpectRetry(co.seniority.shard, retry)
+	}
 	co.ends++
 	co.Tx = transaction{parts: co.Tx.parts, shards: co.Tx.shards[:0]}
 	co.Config.End(committed)

@@ -160,6 +160,12 @@ func (d *Door) Expect(backends int) {
 	d.core.expected, d.core.ramp.armed = backends, backends > 0
 }
 
+// ExpectRetry keeps a place for a transaction that has just failed, after it had waited so long.
+func (d *Door) ExpectRetry(opening uint64, waited time.Duration) {
+	defer d.unlock()
+	d.core.retries.expect(d.lock(), opening, waited)
+}
+
 // Hold turns away new transactions, waiting or coming, until resume is called. Streams that join
 // one from another shard still enter, since a transaction that is open here may wait for them there.
 func (d *Door) Hold() (resume func()) {

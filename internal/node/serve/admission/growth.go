@@ -87,7 +87,8 @@ func (s *scheduler) sparesCores(now time.Time, st *stream) bool {
 	return st.queuedFor(now) < slowAfter && s.coresBusy() > cpu.FullShare
 }
 
-func (st *stream) queuedFor(now time.Time) time.Duration { return st.Patience - st.alarm.at.Sub(now) }
+func (st *stream) queuedAt() time.Time                   { return st.alarm.at.Add(-st.Patience) }
+func (st *stream) queuedFor(now time.Time) time.Duration { return now.Sub(st.queuedAt()) }
 
 // starved reports whether a stream has been queued for long behind backends that mostly
 // wait for their clients. Those won't come back any sooner, however the machine is spared.

@@ -45,7 +45,8 @@ type scheduler struct {
 	alarms  queue[*stream]
 	rows    map[uint64]*row
 	growth
-	ramp ramp
+	ramp    ramp
+	retries retries
 
 	queued, queuedBytes, parked int
 	held, peak, brief, slots    int
@@ -77,7 +78,7 @@ func (s *scheduler) arrive(now time.Time, st *stream) {
 	hopeless := time.Duration(len(f.waiters))*f.pace > st.Patience
 	st.flow, st.inFlow.value, st.alarm.value = f, st, st
 	f.class.role.streams++
-	f.waiters.set(&st.inFlow, now.Add(-st.Waited))
+	f.waiters.set(&st.inFlow, s.retries.birth(now, st))
 	s.move(st, queued, now.Add(st.Patience))
 	s.dispatch(now)
 	if st.state == queued && (hopeless || s.queued > maxQueued || s.queuedBytes > maxQueuedBytes) {
@@ -111,8 +112,13 @@ func (s *scheduler) leave(now time.Time, st *stream) {
 // been queued behind it for all that time, for want of backends for its key, have used up theirs too.
 func (s *scheduler) timedOut(st *stream) {
 	f := st.flow
-	for f.stuck && f.class.kind != Unkeyed && f.class.kind != FanOut && len(f.waiters) > 0 && !f.waiters.first().at.After(st.started) {
-		s.refuse(f.waiters.first().value, ErrLockTimeout)
+	if !f.stuck || f.class.kind == Unkeyed || f.class.kind == FanOut {
+		return
+	}
+	for _, e := range slices.Clone(f.waiters) { // an age may include an earlier try, so it doesn't count
+		if !e.value.queuedAt().After(st.started) {
+			s.refuse(e.value, ErrLockTimeout)
+		}
 	}
 }
 

@@ -52,6 +52,8 @@ type Ticket struct {
 	Statement uint64
 	Kind      Kind
 	Key       uint64
+	// Opening is the same for a transaction and its retry.
+	Opening uint64
 	// Joins says that its transaction holds a backend of another shard.
 	Joins bool
 	// Brief says that it names no key and will wait for no client's next statement, as an operator's query does.

@@ -1,0 +1,54 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A retry is taken to begin within retryTime of the failure.
+	retryTime = 100 * time.Millisecond
+	// It can't be told from strangers who begin alike, so the first few all get the place.
+	retryTakers = 3
+	// A retry may then wait in its router for a primary.
+	retryMemory = 2 * time.Second
+	mostRetries = 1024
+)
+
+// retries keep the places of transactions that have failed with 40001. Those that a failover has ended are the oldest of
+// its backlog, and would otherwise be served last. Only the order of the queue depends on this, and no deadline does.
+type retries []retry
+
+type retry struct {
+	opening      uint64
+	born, failed time.Time
+	takers       int
+}
+
+func (r *retries) expect(now time.Time, opening uint64, waited time.Duration) {
+	if r.forget(now); len(*r) < mostRetries {
+		*r = append(*r, retry{opening: opening, born: now.Add(-waited), failed: now})
+	}
+}
+
+func (r *retries) forget(now time.Time) {
+	for len(*r) > 0 && now.Sub((*r)[0].failed) > retryMemory {
+		*r = (*r)[1:]
+	}
+}
+
+// birth is the time by which a stream is queued.
+func (r *retries) birth(now time.Time, st *stream) time.Time {
+	born := now.Add(-st.Waited)
+	if r.forget(now); !st.MayWrite {
+		return born
+	}
+	i := slices.IndexFunc(*r, func(one retry) bool {
+		return one.opening == st.Opening && one.takers < retryTakers && born.Sub(one.failed).Abs() <= retryTime && one.born.Before(born)
+	})
+	if i < 0 {
+		return born
+	}
+	(*r)[i].takers++
+	return (*r)[i].born
+}
