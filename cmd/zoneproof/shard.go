@@ -20,8 +20,11 @@ import (
 	"zoneproof/internal/topology"
 )
 
-func joinHoldFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("max-hold", mover.DefaultMaxHold, "give a try up once it has kept writers waiting for this `DURATION`")
+func joinFlags(cmd *cobra.Command) *admin.Joining {
+	var how admin.Joining
+	cmd.Flags().StringVar(&how.MaxHold, "max-hold", mover.DefaultMaxHold, "give a try up once it has kept writers waiting for this `DURATION`")
+	cmd.Flags().BoolVar(&how.AcceptRefusals, "accept-refusals", false, "add a second shard even if some functions or triggers may then be refused")
+	return &how
 }
 
 func reportJoin(cmd *cobra.Command, shard int, err error) error {
@@ -40,10 +43,10 @@ func joinCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	routerFlag(cmd, &router)
-	shard, maxHold := cmd.Flags().Int("shard", 0, "the number `N` of the shard"), joinHoldFlag(cmd)
+	shard, how := cmd.Flags().Int("shard", 0, "the number `N` of the shard"), joinFlags(cmd)
 	requireFlags(cmd, "shard")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return reportJoin(cmd, *shard, router.Join(cmd.Context(), *shard, *maxHold))
+		return reportJoin(cmd, *shard, router.Join(cmd.Context(), *shard, *how))
 	}
 	return cmd
 }
@@ -55,9 +58,9 @@ func devAddShardCommand() *cobra.Command {
 		Example: "  zoneproof dev add-shard --dir /tmp/cluster",
 		Args:    cobra.NoArgs,
 	}
-	maxHold := joinHoldFlag(cmd)
+	how := joinFlags(cmd)
 	return onCluster(cmd, func(c *dev.Cluster, _ []string) error {
-		shard, err := c.AddShard(cmd.Context(), *maxHold)
+		shard, err := c.AddShard(cmd.Context(), *how)
 		return reportJoin(cmd, shard, err)
 	})
 }
@@ -78,7 +81,8 @@ func shardAddCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	routerFlag(cmd, &router)
-	loadAuthority, maxHold, guardRoom := authorityFlag(cmd), joinHoldFlag(cmd), spareRoomFlag(cmd)
+	loadAuthority, how, guardRoom := authorityFlag(cmd), joinFlags(cmd), spareRoomFlag(cmd)
+	checkOnly := cmd.Flags().Bool("check", false, "only look for spare room, and for what a second shard would break")
 	return asOperator(cmd, func(client *api.Client, _ []string) error {
 		ctx := cmd.Context()
 		authority, err := loadAuthority(client)
@@ -95,10 +99,14 @@ func shardAddCommand() *cobra.Command {
 		}
 		interrupted, t := joined < len(status.Topology.Shards), status.Topology.Next()
 		if !interrupted {
-			if err := guardRoom(status, withShard(status)); err != nil {
-				return err
-			}
+			err = guardRoom(status, withShard(status))
 			t.AddShard([topology.Zones]topology.Seat{})
+		}
+		if err = errors.Join(err, router.CheckJoin(ctx, joined, *how)); err != nil {
+			return err
+		} else if *checkOnly {
+			fmt.Fprintf(cmd.OutOrStdout(), "Nothing was found that keeps shard %d from being added.\n", joined)
+			return nil
 		}
 		request, err := requestShard(t, order, authority)
 		if err != nil {
@@ -110,7 +118,7 @@ func shardAddCommand() *cobra.Command {
 			cmd.PrintErrf("The control plane did not take the shard's files again: %v\n", err)
 		}
 		cmd.PrintErrf("Shard %d is starting. If this command fails now, run it again.\n", joined)
-		return reportJoin(cmd, joined, router.Join(ctx, joined, *maxHold))
+		return reportJoin(cmd, joined, router.Join(ctx, joined, *how))
 	})
 }
 

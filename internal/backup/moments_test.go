@@ -96,7 +96,7 @@ func TestAJoinInAnOutageHidesNoEarlierMoment(t *testing.T) {
 	o.inAnOutage(func() {
 		o.StartShard()
 		before = o.write(2)
-		require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, "5s"))
+		require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, admin.Joining{MaxHold: "5s"}))
 		joined = time.Now()
 		o.beneath(o.Primary(1), "UPDATE zoneproof.joins SET prepared = prepared + interval '1 hour'") // as by a wrong clock
 	})
@@ -183,7 +183,7 @@ func TestTheBackupsAroundAShardsArrival(t *testing.T) {
 		_, err := restore.PlanShard(t.Context(), o.to, 2, time.Time{})
 		return err == nil
 	}, controltest.Patience, 100*time.Millisecond, "the first base backup precedes the join")
-	require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, "5s"))
+	require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, admin.Joining{MaxHold: "5s"}))
 	after := o.kept(time.Now())
 
 	t.Run("before", func(t *testing.T) {

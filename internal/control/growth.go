@@ -30,7 +30,7 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 	if t := l.fleet.Topology(); t.Added > 0 && request.Shard == len(t.Shards)-1 {
 		return t, l.resupply(ctx, t, request)
 	}
-	if err := checkHosts(host.AskAll(ctx, l.Process.Endpoint, l.fleet.Topology().Machines)); err != nil {
+	if err := checkHosts(host.AskAll(ctx, l.Process.Endpoint, l.fleet.Topology().Machines), request.Shard); err != nil {
 		return nil, err
 	}
 	seen := l.survey(ctx)
@@ -46,10 +46,12 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 	})
 }
 
-func checkHosts(hosts map[string]*host.Status) error {
+func checkHosts(hosts map[string]*host.Status, shard int) error {
 	for _, machine := range slices.Sorted(maps.Keys(hosts)) {
 		if status := hosts[machine]; status != nil && status.CannotGrow() {
 			return fmt.Errorf("the host of machine %s runs release 0.2.0, which could not start an added shard: install this release on every host", machine)
+		} else if status != nil && shard == 1 && !status.GrowsFromOne {
+			return fmt.Errorf("the host of machine %s runs a release that knows no second shard for a cluster of one: install this release on every host", machine)
 		}
 	}
 	return nil

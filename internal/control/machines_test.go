@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -85,44 +86,88 @@ func TestARouterComesAndGoesBehindADoor(t *testing.T) {
 	require.Empty(t, report.Errors)
 }
 
-func TestAZoneIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T) {
+// growToThree adds two shards to a lone one, and gives each a third of the keys.
+func growToThree(t *testing.T, s *controltest.Site) {
+	for shard, share := range []string{"0.33", "0.5"} {
+		said := s.Operator("control", "shard", "add", "--authority", filepath.Join(s.Dir, provision.AuthorityDir), "--url", s.URLs[0], "--max-hold", "5s")
+		require.Contains(t, said, fmt.Sprintf("Shard %d has joined", shard+1))
+		said = s.Run("split", "--url", s.URLs[0], "--shard", "0", "--to", fmt.Sprint(shard+1), "--share", share, "--max-hold", "5s")
+		require.Contains(t, said, "done")
+	}
+}
+
+func TestAClusterGrowsIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T) {
 	t.Parallel()
-	s := controltest.Start(t, controltest.Options{Shards: 2})
-	url, _ := s.StartDoor("")
-	controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
-		s.Lose(machinesOf(s, 2)...)
+	s := controltest.Start(t, controltest.Options{Shards: 1, InitFlags: []string{"--room", "3"}})
+	url, sessions := s.StartDoor("")
+	var losses controltest.Losses
+	report := controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
+		growToThree(t, s)
+		addMachine(s, 1, 9, 0, "--router")
+		require.Eventually(t, func() bool { return sessions("router:3") > 0 }, controltest.Patience, tick, "the door uses the new router")
+		s.Await("every shard is whole", controltest.Whole)
+
+		losses.Around(func() {
+			s.Lose(machinesOf(s, 2)...)
+			s.Await("both survivors serve", servedBy(0, 1))
+		})
 		require.Eventually(t, func() bool {
 			_, err := s.Client.Change(t.Context(), api.SpreadCommand, false)
 			return err == nil
 		}, controltest.Patience, tick, "etcd and the control plane have leaders again")
-		nodes := addMachine(s, 2, 11, 2)
+		nodes := addMachine(s, 2, 11, 3)
 		addMachine(s, 2, 13, 0, "--router", "--control")
 		s.Start(members[2], controls[2])
 		for _, machine := range machinesOf(s, 2) {
 			s.Operator("machine", "retire", machine)
 		}
-		s.Await("the zone is rebuilt", func(status *api.Status) bool { return seatsOn(status, nodes) == 2 && controltest.Whole(status) })
+		s.Await("the zone is rebuilt", func(status *api.Status) bool { return seatsOn(status, nodes) == 3 && controltest.Whole(status) })
 		require.NotContains(t, s.Operator("control", "status"), s.Machine(2, controltest.RouterMachine)+" ")
 
-		t.Log("etcd keeps its quorum, and the new router proves the new seats' disks (rule 27)")
-		s.Lose(machinesOf(s, 0)...)
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			require.Contains(t, s.Run("status", "--url", s.URLs[1]), "Reboots: one machine at a time needs no vouch")
-		}, controltest.Patience, tick)
-		s.Reboot(nodes)
-		s.Await("both survivors serve", func(status *api.Status) bool {
-			return !slices.ContainsFunc(control.Shards(status.Cluster), func(shard decide.Shard) bool { return !shard.Current[1] || !shard.Current[2] })
+		t.Log("etcd keeps its quorum with another zone gone, and the new instance can act")
+		losses.Around(func() {
+			s.Lose(machinesOf(s, 0)...)
+			s.Await("both survivors serve", servedBy(1, 2))
 		})
-
-		t.Log("the new instance and the new router are enough")
 		s.Signal(syscall.SIGTERM, controls[1])
 		s.Await("it is active", func(status *api.Status) bool { return status.Instance == controls[2] })
 		s.Operator("drills", "pause")
-		s.Lose(s.Machine(1, controltest.RouterMachine))
-		conn, err := pgx.Connect(t.Context(), url)
-		require.NoError(t, err)
-		require.NoError(t, conn.Close(t.Context()))
+
+		t.Log("with no control plane, the new router proves the new seats' disks (rule 27)")
+		s.Signal(syscall.SIGKILL, controls[2], members[1], members[2])
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			require.Contains(t, s.Run("status", "--url", s.URLs[1]), "Reboots: one machine at a time needs no vouch")
+		}, controltest.Patience, tick)
+		losses.Around(func() {
+			s.Reboot(nodes)
+			requireWritable(t, url)
+		})
+
+		t.Log("the routers that were added are enough")
+		losses.Around(func() {
+			s.Lose(s.Machine(1, controltest.RouterMachine))
+			requireWritable(t, url)
+		})
 	})
+	losses.RequireNoOtherErrors(t, report)
+}
+
+func servedBy(zones ...topology.Zone) func(*api.Status) bool {
+	return func(status *api.Status) bool {
+		return !slices.ContainsFunc(control.Shards(status.Cluster), func(shard decide.Shard) bool {
+			return slices.ContainsFunc(zones, func(zone topology.Zone) bool { return !shard.Current[zone] })
+		})
+	}
+}
+
+// requireWritable waits until DDL commits, which takes every shard.
+func requireWritable(t *testing.T, url string) {
+	require.EventuallyWithT(t, func(try *assert.CollectT) {
+		conn, err := pgx.Connect(t.Context(), url)
+		require.NoError(try, err)
+		_, err = conn.Exec(t.Context(), "COMMENT ON SCHEMA public IS 'writable'")
+		require.NoError(try, errors.Join(err, conn.Close(t.Context())))
+	}, controltest.Patience, tick)
 }
 
 func TestAReplacedInstanceStops(t *testing.T) {

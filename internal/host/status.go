@@ -35,6 +35,8 @@ type Status struct {
 	Topology  uint64    `json:"topology"`
 	Images    []Image   `json:"images"`
 	Processes []Process `json:"processes"`
+	// GrowsFromOne says that it takes a topology with shards that were added to a lone one. A host of release 0.3.1 doesn't.
+	GrowsFromOne bool `json:"grows_from_one,omitempty"`
 }
 
 // Image is one that the topology wants on the machine.
@@ -98,7 +100,7 @@ func (s *slot) publish(problem error) {
 // Status reads no file.
 func (h *Host) Status() Status {
 	t, _ := h.process.Topology.Current()
-	status := Status{Format: statusFormat, Machine: h.machine, Topology: t.Version}
+	status := Status{Format: statusFormat, Machine: h.machine, Topology: t.Version, GrowsFromOne: true}
 	for _, s := range h.listSlots() {
 		if p := s.published.Load(); !p.gone {
 			status.Processes = append(status.Processes, *p)

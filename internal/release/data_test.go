@@ -97,7 +97,7 @@ func (c *cluster) up(flags ...string) {
 	require.NoError(c.t, err)
 	c.urls = c.status().URLs
 	for _, shard := range c.shards() {
-		require.True(c.t, shard.Whole(), shard)
+		require.True(c.t, shard == nil || shard.Whole(), shard) // flags may ask for fewer
 	}
 	c.connect(0)
 }

@@ -1,15 +1,12 @@
 package topology
 
-import (
-	"errors"
-	"fmt"
-)
-
-// ErrOneShard refuses to add to a cluster that lacks the guards which several shards need.
-var ErrOneShard = errors.New("a cluster of one shard cannot have another added: dump it, and load it into a cluster of two or more")
+import "fmt"
 
 // Founders are the shards that the cluster began with. They come first, and only they have founding ranges.
 func (t *Topology) Founders() []Shard { return t.Shards[:len(t.Shards)-t.Added] }
+
+// GrewFromOne is true of a topology that release 0.3.1 refuses.
+func (t *Topology) GrewFromOne() bool { return t.Added > 0 && len(t.Founders()) == 1 }
 
 // AddShard lists one more. It serves nobody until it has joined (rule 36).
 func (t *Topology) AddShard(seats [Zones]Seat) {
@@ -30,11 +27,8 @@ func (t *Topology) KeepFounders(count int) {
 }
 
 func (t *Topology) validateRanges() error {
-	switch founders := len(t.Shards) - t.Added; {
-	case t.Added < 0 || founders < 1 || t.Added > 0 && t.Format != GrownFormat:
+	if t.Added < 0 || t.Added >= len(t.Shards) || t.Added > 0 && t.Format != GrownFormat {
 		return fmt.Errorf("%d of %d shards cannot have been added, in format %d", t.Added, len(t.Shards), t.Format)
-	case t.Added > 0 && founders == 1:
-		return ErrOneShard
 	}
 	for i, shard := range t.Shards {
 		if founder := i > 0 && i < len(t.Founders()); founder && shard.Start <= t.Shards[i-1].Start || !founder && shard.Start != 0 {

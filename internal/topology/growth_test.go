@@ -30,5 +30,6 @@ func TestAnAddedShardHasNoFoundingRange(t *testing.T) {
 
 	lone := sample(1)
 	lone.AddShard(seats)
-	require.ErrorContains(t, lone.Validate(), "a cluster of one shard")
+	require.True(t, lone.GrewFromOne())
+	require.False(t, grown.GrewFromOne())
 }

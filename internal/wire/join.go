@@ -72,4 +72,6 @@ type Joined struct {
 	// Reached is a JSON object, with the state of the shard's part of each sequence.
 	Reached string `cbor:",omitempty"`
 	Stamp   Stamp  `cbor:",omitempty"`
+	// Catalog is the JSON of the one that the join would leave. A lone shard gives it as its part begins.
+	Catalog string `cbor:",omitempty"`
 }

@@ -36,4 +36,4 @@ A seat moves only if the target is then less full than the source was, so none m
 **Pace.** Two copies of 100 MB a second would take 17 hours for 12 TB. A silent machine's seats are lost already, so they now move to all of the zone's machines at once: by arithmetic, 48 machines take 47 minutes. That slope has not been measured.
 A live seat's move takes a good copy away, so those stay at two.
 
-**Not built:** a second shard for a cluster of one.
+A cluster of one shard's growth has [its own entry](second-shard.md).

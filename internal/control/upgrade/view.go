@@ -125,8 +125,12 @@ var unspoken = []string{"0.1.0", "0.2.0", "0.3.0"}
 func (v view) tooOld(images ...string) []string {
 	for _, status := range v.hosts {
 		for _, image := range images {
-			if status != nil && slices.Contains(unspoken, status.Image(image).Release) {
+			switch {
+			case status == nil:
+			case slices.Contains(unspoken, status.Image(image).Release):
 				return []string{fmt.Sprintf("the image has release %s, which does not run beside this one", status.Image(image).Release)}
+			case status.Image(image).Release == "0.3.1" && v.GrewFromOne():
+				return []string{"the image has release 0.3.1, which cannot run a cluster that has grown from one shard"}
 			}
 		}
 	}

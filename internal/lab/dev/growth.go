@@ -30,13 +30,16 @@ func (c *Cluster) firstNode(shard int) int {
 }
 
 // AddShard has the supervisor, in another process, start a shard. It then has that join, through the first router.
-func (c *Cluster) AddShard(ctx context.Context, maxHold string) (shard int, err error) {
+func (c *Cluster) AddShard(ctx context.Context, how admin.Joining) (shard int, err error) {
 	router := admin.Remote(c.urls[0])
 	if shard, _, err = router.Joined(ctx); err == nil {
+		err = router.CheckJoin(ctx, shard, how)
+	}
+	if err == nil {
 		_, err = c.send(ctx, command{StartShard: true})
 	}
 	if err == nil {
-		err = router.Join(ctx, shard, maxHold)
+		err = router.Join(ctx, shard, how)
 	}
 	return shard, err
 }

@@ -22,7 +22,8 @@ func (p *peer) answerMove(link context.Context, call *wire.MoveCall) wire.Answer
 
 // answerJoin answers the call Join.
 func (p *peer) answerJoin(link context.Context, call *wire.JoinCall) wire.Answer {
-	if t, _ := p.server.config.Topology.Current(); call.Shard >= len(t.Shards) { // its backups must name the shard first
+	onlyChecks := call.Op == wire.BeginJoin || call.Op == wire.AbandonJoin
+	if t, _ := p.server.config.Topology.Current(); call.Shard >= len(t.Shards) && !onlyChecks { // its backups must name the shard first
 		return wire.Answer{Unavailable: true}
 	}
 	if d, _ := p.server.config.Seat.Current(); call.Op == wire.BeginJoin && !call.Again {

@@ -115,6 +115,9 @@ func (p *joinPart) answer(node JoinNode, rows *holds.Holds, call *wire.JoinCall)
 		err = errNoJoin
 	case op.Begins():
 		answer.Version, err = p.begin(node, call)
+		if err == nil && node.Shard() == 0 && call.Shard == 1 && !call.Again {
+			answer.Catalog, err = p.value(ctx, "SELECT zoneproof.layout()")
+		}
 	case op == wire.DrawBlueprint:
 		answer.Blueprint, err = p.drawBlueprint(ctx, node)
 	case op == wire.BuildSchema && node.Shard() == call.Shard:

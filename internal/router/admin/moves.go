@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
@@ -15,7 +16,6 @@ import (
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/mover"
-	"zoneproof/internal/topology"
 )
 
 const (
@@ -37,7 +37,7 @@ func Move(ctx context.Context, f *fleet.Fleet, role catalog.Role, call mover.Cal
 	case invalid:
 		return "", failure("22023", "", "%v", err)
 	case err != nil && call.Function == "join_shard":
-		return "", failure("55000", "Mend that, and run zoneproof join.", "%v", err)
+		return "", failure("55000", "Mend that, and give the command again.", "%v", err)
 	case err != nil:
 		return "", failure("55000", "Run zoneproof moves to see what is moving.", "%v", err)
 	}
@@ -55,9 +55,35 @@ func (r Remote) Move(ctx context.Context, call string) (*mover.Report, error) {
 	return &report, json.Unmarshal([]byte(text), &report)
 }
 
+// Joining has the options of a join.
+type Joining struct {
+	MaxHold string
+	// AcceptRefusals lets a second shard join though some code will then be refused.
+	AcceptRefusals bool
+}
+
+func (j Joining) call(shard int, checkOnly bool) string {
+	args := fmt.Sprintf("%d, max_hold => %s", shard, pgsql.Literal(j.MaxHold))
+	if shard == 1 { // release 0.3.1 takes neither, and adds no such shard
+		args += fmt.Sprintf(", accept_refusals => %t, check_only => %t", j.AcceptRefusals, checkOnly)
+	}
+	return "join_shard(" + args + ")"
+}
+
 // Join returns once an added shard has joined.
-func (r Remote) Join(ctx context.Context, shard int, maxHold string) error {
-	_, err := r.Move(ctx, fmt.Sprintf("join_shard(%d, max_hold => %s)", shard, pgsql.Literal(maxHold)))
+func (r Remote) Join(ctx context.Context, shard int, how Joining) error {
+	_, err := r.Move(ctx, how.call(shard, false))
+	return err
+}
+
+// CheckJoin names what a second shard would break, and changes nothing. It passes any later one.
+func (r Remote) CheckJoin(ctx context.Context, shard int, how Joining) (err error) {
+	if shard == 1 {
+		_, err = r.Move(ctx, how.call(shard, true))
+	}
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == "0A000" {
+		return errors.New("this router's release adds no shard to a cluster of one: finish the upgrade")
+	}
 	return err
 }
 
@@ -72,8 +98,6 @@ func (r Remote) Joined(ctx context.Context) (shards int, order collation.Collati
 		conn.QueryRow(ctx, "SELECT datctype FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()").Scan(&letters), conn.Close(ctx))
 	switch {
 	case err != nil:
-	case shards == 1:
-		err = topology.ErrOneShard
 	case letters == "C":
 		err = errors.New("a new shard would know more letters than those that release 0.1.0 made: first run SELECT zoneproof.use_all_alphabets()")
 	default:

@@ -3,6 +3,8 @@ package fleet
 import (
 	"slices"
 	"time"
+
+	"zoneproof/internal/wire"
 )
 
 // oldRouterLingers keeps one who polls from missing a short link.
@@ -18,6 +20,13 @@ func (f *Fleet) HasOldRouter() bool {
 			}
 		}
 		return time.Since(v.oldRouterAt) < oldRouterLingers
+	})
+}
+
+// HasOldNode reports whether the router has a link to a node of release 0.3.1.
+func (f *Fleet) HasOldNode() bool {
+	return slices.ContainsFunc(f.joined(), func(s *shard) bool {
+		return slices.ContainsFunc(s.view.Load().links[:], func(l *nodeLink) bool { return l != nil && !l.conn.Speaks(wire.NotifyVersion) })
 	})
 }
 

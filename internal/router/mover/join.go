@@ -36,14 +36,18 @@ func join(ctx context.Context, f *fleet.Fleet, args *arguments) (*Report, error)
 	learn := func() { f.CatalogAfter(ctx, 0, f.Catalog().Version) }
 	learn()
 	args.shards = f.Map().Shards() + 1
-	shard, maxHold := args.shard("shard"), args.maxHold()
+	shard, maxHold, checkOnly, accepts := args.shard("shard"), args.maxHold(), args.flag("check_only"), args.flag("accept_refusals")
 	if args.err != nil {
 		return nil, args.err
 	}
 	for began := time.Now(); ; {
-		tried, j := time.Now(), &joining{fleet: f, shard: shard, name: rand.Text(), maxHold: maxHold}
+		tried, j := time.Now(), &joining{fleet: f, shard: shard, name: rand.Text(), maxHold: maxHold, acceptsRefusals: accepts}
 		err := j.findParts(ctx)
-		if err == nil && j.parts == nil {
+		if err == nil && checkOnly {
+			if err = j.check(ctx); err == nil {
+				return reportOf(), nil
+			}
+		} else if err == nil && j.parts == nil {
 			f.Reconcile(ctx) // a shard must repeat its lost steps before the caller's next DDL
 			learn()
 			return reportOf(), nil
@@ -63,6 +67,8 @@ type joining struct {
 	shard   int
 	name    string
 	maxHold time.Duration
+	// acceptsRefusals lets a second shard join though some code will then be refused.
+	acceptsRefusals bool
 	// parts lists the shards that it changes. That is one alone if again is set, as in a [wire.JoinCall].
 	parts []int
 	again bool
@@ -85,20 +91,44 @@ func (j *joining) findParts(ctx context.Context) error {
 	return err
 }
 
-func (j *joining) try(ctx context.Context) error {
+// check begins the join on the shards that there are, and gives it up. The new one need not be listed.
+func (j *joining) check(ctx context.Context) error {
+	if j.again {
+		return nil
+	}
+	j.parts = j.parts[:j.shard]
+	defer j.abandon(ctx, j.parts...)
+	return j.begin(ctx)
+}
+
+// begin has each shard look for obstacles. No DDL can make another until the join is over.
+func (j *joining) begin(ctx context.Context) error {
 	switch {
-	case j.shard >= len(j.fleet.Topology().Shards):
-		return errNotListed
 	case !j.again && !j.fleet.ReachesAll():
 		return errAbsent
+	case j.shard == 1 && (j.fleet.HasOldNode() || j.fleet.HasOldRouter()):
+		return lastingError("a cluster of one shard gets a second only once every node and router runs this release: finish the upgrade")
+	}
+	begun, err := j.tellAll(ctx, wire.JoinCall{Op: wire.BeginJoin})
+	switch {
+	case err != nil || j.again:
+		return err
+	case slices.ContainsFunc(begun[:j.shard], func(b *wire.Joined) bool { return b.Version != begun[0].Version }):
+		return errVersions
+	case j.shard == 1 && !j.acceptsRefusals:
+		return requireNoRefusals(begun[0].Catalog)
+	}
+	return nil
+}
+
+func (j *joining) try(ctx context.Context) error {
+	if j.shard >= len(j.fleet.Topology().Shards) {
+		return errNotListed
 	}
 	defer j.abandon(ctx, j.parts...)
-	begun, err := j.tellAll(ctx, wire.JoinCall{Op: wire.BeginJoin})
+	err := j.begin(ctx)
 	if err != nil {
 		return err
-	}
-	if slices.ContainsFunc(begun[:len(begun)-1], func(b *wire.Joined) bool { return b.Version != begun[0].Version }) {
-		return errVersions
 	}
 	if j.parts[0] == j.shard {
 		defer j.abandon(ctx, 0)

@@ -55,12 +55,18 @@ type shardError struct {
 
 func (f shardError) Error() string { return fmt.Sprintf("shard %d: %s", f.Shard, f.Failure) }
 
-// failureOf returns an empty answer for any other error.
+// lastingError is the router's own reason why another try would fail too.
+type lastingError string
+
+func (e lastingError) Error() string { return string(e) }
+
+// failureOf returns an answer with no text for any other error.
 func failureOf(err error) *wire.Moved {
 	if failure, ok := errors.AsType[shardError](err); ok {
 		return failure.Moved
 	}
-	return new(wire.Moved)
+	_, lasting := errors.AsType[lastingError](err)
+	return &wire.Moved{Lasting: lasting}
 }
 
 // askSoon repeats a call through passing failures, for as long as a request would wait.

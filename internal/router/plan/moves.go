@@ -36,7 +36,7 @@ var moveFunctions = map[string]struct {
 	"move_hashes":    {"source target hashes" + moveOptions, 3},
 	"moves":          {"source", 0},
 	"cancel_move":    {"source", 1},
-	"join_shard":     {"shard max_hold", 1},
+	"join_shard":     {"shard max_hold check_only accept_refusals", 1},
 	"plan_rebalance": {"tolerance", 0},
 }
 

@@ -16,6 +16,9 @@ import (
 // whole tables from it: a global index, for one, is swept with no regard for an old cut.
 func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 	tx := &co.Tx
+	if err := tx.checkGrowth(at); err != nil {
+		return err
+	}
 	tx.dumps = tx.dumps || p.BeginsDump()
 	switch dumping := co.dumped != nil && co.dumped == tx.part(0); {
 	case p.Has(effect.CopiesNumbers) && !tx.dumps && at.Shards != nil: // no dump keeps the meaning of an OID

@@ -64,6 +64,8 @@ type transaction struct {
 	first   firstKey
 	early   earlySnapshot
 	breadth breadth
+	// alone says that its last statement was routed for a cluster of one shard.
+	alone bool
 	// dumps says that it has called zoneproof.begin_dump.
 	dumps bool
 	// confined says that code may have run SET CONSTRAINTS, so that it can use no second shard.

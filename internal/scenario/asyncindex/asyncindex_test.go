@@ -153,7 +153,7 @@ func holdsThroughFaults(s *stage) {
 
 	s.StartShard()
 	router := admin.Remote(s.URL(2))
-	require.NoError(s.t, router.Join(s.t.Context(), shards, "5s"))
+	require.NoError(s.t, router.Join(s.t.Context(), shards, admin.Joining{MaxHold: "5s"}))
 	report, err := router.Move(s.t.Context(), fmt.Sprintf("split(0, %d, max_hold => '5s')", shards))
 	require.NoError(s.t, err)
 	moved, err := router.Follow(s.t.Context(), report.Moves[0], func(mover.Status) {})

@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/mover"
 )
 
@@ -73,7 +74,7 @@ func BenchmarkGrowth(b *testing.B) {
 				underSale(b, c.Shared, func(int64) {
 					for shard := founders; shard < 2*founders; shard++ {
 						c.StartShard()
-						require.NoError(b, s.router.Join(b.Context(), shard, mover.DefaultMaxHold))
+						require.NoError(b, s.router.Join(b.Context(), shard, admin.Joining{MaxHold: mover.DefaultMaxHold}))
 					}
 				})
 			})

@@ -3,12 +3,14 @@ package moves
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/router/admin"
 	"zoneproof/internal/stop"
 )
 
@@ -16,7 +18,9 @@ const venues = `CREATE TABLE venues (id serial PRIMARY KEY, name text);
 	SELECT zoneproof.reference_table('venues');
 	INSERT INTO venues (name) SELECT 'hall ' || n FROM generate_series(1, 6000) AS n`
 
-func (s *stage) join(shard int) error { return s.router.Join(s.t.Context(), shard, "5s") }
+func (s *stage) join(shard int) error {
+	return s.router.Join(s.t.Context(), shard, admin.Joining{MaxHold: "5s"})
+}
 
 // joinLater returns what waits for the outcome.
 func (s *stage) joinLater(shard int) func() error {
@@ -160,31 +164,35 @@ func TestJoinsSurviveLosses(t *testing.T) {
 	}
 	t.Parallel()
 	for _, l := range joinLosses() {
-		t.Run(fmt.Sprint(l), func(t *testing.T) {
-			t.Parallel()
-			c := devtest.Start(t, dev.Options{Shards: 2, Routers: 2}).Steady()
-			s := stageOn(t, c.Shared, 0)
-			s.exec(sale)
-			s.exec(venues)
-			c.StartShard()
-			reached := c.StopAt(l.at)
-			joined := s.joinLater(2)
-			release := reached()
-			victim := map[string]string{"source": c.Primary(0).Name, "target": c.Primary(2).Name, "router": "router:0", "zone": "zone:a"}[l.victim]
-			c.Kill(victim)
-			release()
-
-			insist(t, c.URL(1), "UPDATE venues SET name = 'survivor' WHERE id = 1")
-			insist(t, c.URL(1), "SELECT nextval('orders_id_seq')")
-			c.Start(victim)
-			c.WaitWhole()
-			t.Log("the first call:", joined())
-			s = stageOn(t, c.Shared, 1)
-			require.NoError(t, s.join(2))
-			s.finish(s.start("isolate('orders', 1, 2, %s)", patient))
-			s.exec("INSERT INTO orders (event) SELECT generate_series(1, 60)")
-			require.Equal(t, "240", s.value("SELECT count(DISTINCT id) FROM orders"))
-			require.Equal(t, []string{"survivor", "survivor", "survivor"}, s.beneath("SELECT name FROM public.venues WHERE id = 1"))
-		})
+		for _, shards := range []int{1, 2} {
+			t.Run(fmt.Sprint(l, " with ", shards), func(t *testing.T) { surviveInJoin(t, l, shards) })
+		}
 	}
+}
+
+func surviveInJoin(t *testing.T, l loss, shards int) {
+	t.Parallel()
+	c := devtest.Start(t, dev.Options{Shards: shards, Routers: 2}).Steady()
+	s := stageOn(t, c.Shared, 0)
+	s.exec(sale)
+	s.exec(venues)
+	c.StartShard()
+	reached := c.StopAt(l.at)
+	joined := s.joinLater(shards)
+	release := reached()
+	victim := map[string]string{"source": c.Primary(0).Name, "target": c.Primary(shards).Name, "router": "router:0", "zone": "zone:a"}[l.victim]
+	c.Kill(victim)
+	release()
+
+	insist(t, c.URL(1), "UPDATE venues SET name = 'survivor' WHERE id = 1")
+	insist(t, c.URL(1), "SELECT nextval('orders_id_seq')")
+	c.Start(victim)
+	c.WaitWhole()
+	t.Log("the first call:", joined())
+	s = stageOn(t, c.Shared, 1)
+	require.NoError(t, s.join(shards))
+	s.finish(s.start("isolate('orders', 1, %d, %s)", shards, patient))
+	s.exec("INSERT INTO orders (event) SELECT generate_series(1, 60)")
+	require.Equal(t, "240", s.value("SELECT count(DISTINCT id) FROM orders"))
+	require.Equal(t, slices.Repeat([]string{"survivor"}, shards+1), s.beneath("SELECT name FROM public.venues WHERE id = 1"))
 }

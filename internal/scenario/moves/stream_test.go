@@ -122,16 +122,18 @@ func TestTheStreamFollowsRowsThatMove(t *testing.T) {
 
 func TestAConsumerThatResumesGetsEveryChangeOfANewShard(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, dev.Options{Shards: 2}).Steady()
+	c := devtest.Start(t, dev.Options{Shards: 1}).Steady()
 	s := stageOn(t, c.Shared, 0)
 	s.fillForStream()
 	resumed := &oneCopy{rows: map[string]string{}, state: filepath.Join(t.TempDir(), "state")}
 	resumed.catchUp(s, 1)
 
-	c.StartShard()
-	require.NoError(t, s.join(2))
-	s.finish(s.start("split(0, 2, 0.5, %s)", patient))
-	s.exec("UPDATE t SET v = 2;\nUPDATE t SET v = 3")
-	resumed.catchUp(s, 3)
-	require.Equal(t, 2*streamedRows, resumed.updates)
+	for shard := 1; shard <= 2; shard++ {
+		c.StartShard()
+		require.NoError(t, s.join(shard))
+		s.finish(s.start("split(0, %d, 0.5, %s)", shard, patient))
+		s.exec("UPDATE t SET v = v + 1;\nUPDATE t SET v = v + 1")
+		resumed.catchUp(s, 2*shard+1)
+		require.Equal(t, 2*shard*streamedRows, resumed.updates)
+	}
 }

@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/admin"
 )
 
-// loseJoin takes a shard back to before shard 2 joined, and got a key from shard 0.
-func loseJoin(t *testing.T, shard int) {
-	c, keys := fillTwoShards(t)
+// loseJoin takes a shard back to before one was added to the founders, and got a key.
+func loseJoin(t *testing.T, founders, shard int) {
+	c, keys := fillShards(t, founders)
 	c.await("CREATE TABLE IF NOT EXISTS sold (k bigint, id bigserial); CREATE TABLE IF NOT EXISTS prices (cents int PRIMARY KEY)")
 	c.await("SELECT zoneproof.shard_table('sold', 'k')")
 	c.await("SELECT zoneproof.reference_table('prices')")
@@ -17,16 +18,21 @@ func loseJoin(t *testing.T, shard int) {
 	c.StartShard()
 	c.shard = shard
 	saved := c.Replicas(shard)[0].Name
-	join := func() error { return c.operator.Join(t.Context(), 2, "5s") }
-	c.vouchPast(map[int]string{0: "public.prices", 2: "zoneproof.ddl"}[shard], func(c *cluster) {
+	join := func() error { return c.operator.Join(t.Context(), founders, admin.Joining{MaxHold: "5s"}) }
+	c.vouchPast(map[int]string{0: "public.prices", founders: "zoneproof.ddl"}[shard], func(c *cluster) {
 		c.Start(saved)
 		c.WaitWhole()
 		c.eventually(join)
-		c.isolate(keys[0], 2)
+		c.isolate(keys[0], founders)
 		c.await("INSERT INTO sold SELECT generate_series(1, 20)")
 		c.Kill(saved)
 	})
 	c.eventually(join)
+	if shard == 0 {
+		c.eventually(func() error {
+			return c.beneath(c.Primary(0), "SELECT 1 / zoneproof.is_doubted('public.prices'::regclass)::int")
+		})
+	}
 	c.await("SELECT zoneproof.reference_table('prices')")
 	c.await("SELECT 1 / (count(*) = 20 AND count(DISTINCT k) = 20)::int FROM t, prices")
 	sell := "INSERT INTO sold SELECT generate_series(1, 20)"
@@ -44,10 +50,15 @@ func loseJoin(t *testing.T, shard int) {
 
 func TestAFounderRepeatsAJoinThatItHasLost(t *testing.T) {
 	t.Parallel()
-	loseJoin(t, 0)
+	loseJoin(t, 2, 0)
 }
 
 func TestAnAddedShardRepeatsAJoinThatItHasLost(t *testing.T) {
 	t.Parallel()
-	loseJoin(t, 2)
+	loseJoin(t, 2, 2)
+}
+
+func TestALoneFounderRepeatsAJoinThatItHasLost(t *testing.T) {
+	t.Parallel()
+	loseJoin(t, 1, 0)
 }

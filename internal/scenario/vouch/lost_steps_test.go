@@ -18,8 +18,10 @@ import (
 )
 
 // fillTwoShards returns a key of each, among 20.
-func fillTwoShards(t *testing.T) (c *cluster, keys []int64) {
-	c = startCluster(t, 2)
+func fillTwoShards(t *testing.T) (c *cluster, keys []int64) { return fillShards(t, 2) }
+
+func fillShards(t *testing.T, shards int) (c *cluster, keys []int64) {
+	c = startCluster(t, shards)
 	require.NoError(t, c.Connect(0).QueryRow(t.Context(), `SELECT ARRAY(SELECT min(k) FROM generate_series(1, 20) AS k
 		GROUP BY zoneproof.shard_of(k) ORDER BY zoneproof.shard_of(k))`).Scan(&keys))
 	c.await("INSERT INTO t SELECT generate_series(1, 20) ON CONFLICT DO NOTHING")

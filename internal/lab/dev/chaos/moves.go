@@ -51,7 +51,7 @@ func (s *shuffle) run(ctx context.Context, listed int, stop <-chan struct{}) err
 func (s *shuffle) join(ctx context.Context, listed int) error {
 	for ; s.shards < listed; s.shards++ {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
-		err := s.anyRouter().Join(ctx, s.shards, "1s")
+		err := s.anyRouter().Join(ctx, s.shards, admin.Joining{MaxHold: "1s"})
 		if cancel(); err != nil {
 			return fmt.Errorf("shard %d does not join: %w", s.shards, err)
 		}

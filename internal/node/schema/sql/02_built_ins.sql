@@ -68,15 +68,6 @@ SELECT zoneproof.wrap(built_in::regprocedure, format('CASE WHEN zoneproof.is_unw
 SELECT zoneproof.wrap(oid, zoneproof.refusal_of(proname, 'rest')) FROM pg_proc
 WHERE oid < 16384 AND proname IN ('pg_blocking_pids', 'pg_safe_snapshot_blocking_pids', 'pg_isolation_test_session_is_blocked');
 
--- The rest are right as they are on a lone shard.
-
--- The shard still gives the transaction an id of its own, so asking for one counts as a write, and fails on a replica.
-SELECT zoneproof.wrap(oid, format(
-    'CASE WHEN zoneproof.tells_own(''ids'') THEN %%1$s WHEN %%1$s IS NOT NULL OR zoneproof.fact(''assigned'', %1$L)::boolean '
-    'THEN zoneproof.fact(''transaction'', %1$L)::%2$s END', proname, prorettype::regtype))
-FROM pg_proc WHERE oid < 16384 AND zoneproof.shard_count() > 1
-    AND proname IN ('txid_current', 'txid_current_if_assigned', 'pg_current_xact_id', 'pg_current_xact_id_if_assigned');
-
 -- The cluster's ids begin at 2^56, and the low bits of one are not the xmin of its rows.
 CREATE OR REPLACE FUNCTION zoneproof.of_a_shard(id xid8) RETURNS xid8
 LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
@@ -86,25 +77,34 @@ BEGIN
     END IF;
     RETURN id;
 END $$;
-DO $$ BEGIN
-    IF zoneproof.shard_count() > 1 THEN
-        ALTER FUNCTION pg_catalog.xid(xid8) STABLE; -- or a constant would be cast before the wrapper is inlined
-        PERFORM zoneproof.wrap('xid(xid8)'::regprocedure, 'pg_catalog.xid(zoneproof.of_a_shard($1))');
-    END IF;
-END $$;
 
-SELECT zoneproof.wrap(oid, zoneproof.refusal_of(proname, CASE WHEN starts_with(proname, 'pg_stat_get_') THEN 'counters' ELSE 'rest' END))
-FROM pg_proc WHERE oid < 16384 AND zoneproof.shard_count() > 1 AND NOT proretset AND prorettype <> 'record'::regtype
-    AND oid <> 'pg_relation_size(regclass)'::regprocedure -- which calls the other
-    AND (starts_with(proname, 'pg_stat_get_') OR oid = 'age(xid)'::regprocedure OR proname = ANY ('{
-        pg_current_snapshot, txid_current_snapshot, pg_export_snapshot, pg_xact_status, txid_status, pg_xact_commit_timestamp, mxid_age,
-        pg_relation_size, pg_table_size, pg_indexes_size, pg_total_relation_size, pg_database_size, pg_tablespace_size,
-        pg_current_wal_lsn, pg_current_wal_insert_lsn, pg_current_wal_flush_lsn, pg_last_wal_receive_lsn, pg_last_wal_replay_lsn,
-        pg_last_xact_replay_timestamp, pg_is_wal_replay_paused, pg_get_wal_replay_pause_state,
-        brin_summarize_new_values, brin_summarize_range, brin_desummarize_range, gin_clean_pending_list, currtid2}')
-        -- Clients get shard 0's answer to these, as they get its catalogs.
-        OR zoneproof.this_shard() <> 0 AND proname = ANY ('{
-        pg_postmaster_start_time, pg_conf_load_time, pg_relation_filenode, pg_relation_filepath, pg_filenode_relation}'));
+-- The rest are right as they are on a lone shard.
+CREATE OR REPLACE FUNCTION zoneproof.wrap_for_several() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    -- The shard still gives the transaction an id of its own, so asking for one counts as a write, and fails on a replica.
+    PERFORM zoneproof.wrap(oid, format(
+        'CASE WHEN zoneproof.tells_own(''ids'') THEN %%1$s WHEN %%1$s IS NOT NULL OR zoneproof.fact(''assigned'', %1$L)::boolean '
+        'THEN zoneproof.fact(''transaction'', %1$L)::%2$s END', proname, prorettype::regtype))
+    FROM pg_proc WHERE oid < 16384 AND proname IN ('txid_current', 'txid_current_if_assigned', 'pg_current_xact_id', 'pg_current_xact_id_if_assigned');
+    ALTER FUNCTION pg_catalog.xid(xid8) STABLE; -- or a constant would be cast before the wrapper is inlined
+    PERFORM zoneproof.wrap('xid(xid8)'::regprocedure, 'pg_catalog.xid(zoneproof.of_a_shard($1))');
+    PERFORM zoneproof.wrap(oid, zoneproof.refusal_of(proname, CASE WHEN starts_with(proname, 'pg_stat_get_') THEN 'counters' ELSE 'rest' END))
+    FROM pg_proc WHERE oid < 16384 AND NOT proretset AND prorettype <> 'record'::regtype
+        AND oid <> 'pg_relation_size(regclass)'::regprocedure -- which calls the other
+        AND (starts_with(proname, 'pg_stat_get_') OR oid = 'age(xid)'::regprocedure OR proname = ANY ('{
+            pg_current_snapshot, txid_current_snapshot, pg_export_snapshot, pg_xact_status, txid_status, pg_xact_commit_timestamp, mxid_age,
+            pg_relation_size, pg_table_size, pg_indexes_size, pg_total_relation_size, pg_database_size, pg_tablespace_size,
+            pg_current_wal_lsn, pg_current_wal_insert_lsn, pg_current_wal_flush_lsn, pg_last_wal_receive_lsn, pg_last_wal_replay_lsn,
+            pg_last_xact_replay_timestamp, pg_is_wal_replay_paused, pg_get_wal_replay_pause_state,
+            brin_summarize_new_values, brin_summarize_range, brin_desummarize_range, gin_clean_pending_list, currtid2}')
+            -- Clients get shard 0's answer to these, as they get its catalogs.
+            OR zoneproof.this_shard() <> 0 AND proname = ANY ('{
+            pg_postmaster_start_time, pg_conf_load_time, pg_relation_filenode, pg_relation_filepath, pg_filenode_relation}'));
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.wrap_for_several FROM PUBLIC;
+
+SELECT zoneproof.wrap_for_several() WHERE zoneproof.shard_count() > 1;
 
 CREATE OR REPLACE VIEW zoneproof.wrapped (oid, name) AS
 SELECT p.oid, proname FROM pg_proc p WHERE p.oid = ANY (ARRAY(

@@ -149,7 +149,7 @@ BEGIN
         IF s.numbers_keys AND s.seqincrement <> s.increment AND s.last IS NULL THEN
             PERFORM zoneproof.gather(s), zoneproof.touch('pg_class', source);
         ELSIF s.start IS NOT NULL THEN
-            PERFORM zoneproof.verify_interleaved(s);
+            PERFORM zoneproof.verify_interleaved(s) WHERE NOT zoneproof.awaits_second(); -- which would set it under those who still draw
             PERFORM zoneproof.forbid_setval(s);
         ELSIF s.feeds_sharded AND NOT s.numbers_keys THEN
             PERFORM zoneproof.interleave(s), zoneproof.touch('pg_class', source);

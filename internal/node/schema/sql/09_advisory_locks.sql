@@ -119,7 +119,8 @@ CREATE OR REPLACE FUNCTION zoneproof.as_void(boolean) RETURNS void LANGUAGE plpg
 
 SELECT zoneproof.wrap(oid, format(CASE WHEN proname ~ 'try' THEN '%s' ELSE 'zoneproof.as_void(%s)' END, format('zoneproof.await_lock(%s, %L, %L, %L)',
     CASE pronargs WHEN 1 THEN '$1, false' ELSE '$1::bigint << 32 | ($2 & 4294967295), true' END, proname ~ 'shared', proname !~ 'try', proname !~ 'xact')))
-FROM pg_proc WHERE oid < 16384 AND proname ~ '^pg_(try_)?advisory_(xact_)?lock' AND zoneproof.shard_count() > 1 AND zoneproof.this_shard() = 0;
+FROM pg_proc WHERE oid < 16384 AND proname ~ '^pg_(try_)?advisory_(xact_)?lock' AND zoneproof.this_shard() = 0
+    AND cardinality(zoneproof.range_starts()) > 1; -- a lone founder grants every lock for good
 
 -- Shard 0's step: it grants what the shards that it has heard from have given up, and makes a new deal if the recalled lots have changed.
 CREATE OR REPLACE FUNCTION zoneproof.make_deal(number bigint, peers integer[], theirs text[], recall bit, spread boolean) RETURNS bit

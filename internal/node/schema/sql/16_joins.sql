@@ -23,6 +23,7 @@ CREATE OR REPLACE FUNCTION zoneproof.raise_count(shards integer) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 BEGIN
     LOCK zoneproof.holdings IN EXCLUSIVE MODE;
+    PERFORM zoneproof.forget_being_alone() WHERE zoneproof.shard_count() = 1; -- as does each shard that was added to a lone founder
     INSERT INTO zoneproof.holdings SELECT generate_series(0, shards - 1), 0, '{}' ON CONFLICT DO NOTHING;
     UPDATE zoneproof.installation SET format = 2 WHERE format = 1; -- which release 0.2.0 refuses to serve
     PERFORM zoneproof.define_constant('shard_count', shards), zoneproof.relist('', '{""}');
@@ -39,6 +40,7 @@ BEGIN
     PERFORM zoneproof.refuse(message, '') FROM zoneproof.join_obstacles WHERE NOT again;
     PERFORM zoneproof.retire_uniques(ARRAY(SELECT id FROM zoneproof.uniques)); -- an unfinished drop is an obstacle on shard 0
     PERFORM zoneproof.raise_count(newcomer + 1);
+    PERFORM zoneproof.admit_second(again) WHERE newcomer = 1;
     PERFORM zoneproof.end_own_ddl();
     RETURN (SELECT version FROM zoneproof.ddl);
 END $$;

@@ -87,7 +87,7 @@ func (d *Dealer) Doubt() { d.doubted.Store(true) }
 
 // Run spreads the locks whenever it may. It sends nothing once they are all spread.
 func (d *Dealer) Run(ctx context.Context) {
-	for interval := briskInterval; len(d.cluster.Topology().Shards) > 1; interval = min(interval*5/4, idleInterval) {
+	for interval := briskInterval; len(d.cluster.Topology().Founders()) > 1; interval = min(interval*5/4, idleInterval) {
 		select {
 		case <-ctx.Done():
 		case <-time.After(interval):
