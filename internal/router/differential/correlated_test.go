@@ -2,9 +2,11 @@ package differential
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // With a scan of all the gathered rows for each outer row, each of the large queries would take minutes.
@@ -42,4 +44,38 @@ func testCorrelatedSubqueries(t *testing.T, s servers) {
 	assert.Equal(t, w.stock.must(fmt.Sprintf(query, "o.n = e.n")), w.cluster.must(fmt.Sprintf(query, "o.n = e.n")))
 	w.must("RESET extra_float_digits; RESET array_nulls")
 	w.same("SELECT v.id, (SELECT max(o.a) FROM odd o WHERE o.n = v.id) FROM visitors v WHERE v.id < 9")
+}
+
+// Clients and their bills have the key that the query gives. Their payments lie on all shards.
+func testAnchoredTables(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE clients (k int, id int, due numeric, PRIMARY KEY (k, id)); CREATE TABLE bills (k int, id int, client int, PRIMARY KEY (k, id));
+		CREATE TABLE lines (k int, bill int, amount numeric, note text); CREATE TABLE payments (k int, home int, client int, amount numeric);
+		CREATE TABLE rates (client int, rate numeric); CREATE INDEX ON bills (k, client); CREATE INDEX ON lines (k, bill)`, "clients", "bills", "lines", "payments")
+	w.must(`INSERT INTO clients SELECT n % 6, n / 6, n FROM generate_series(0, 239) n; INSERT INTO bills SELECT n % 6, n, n % 37 FROM generate_series(0, 599) n;
+		INSERT INTO lines SELECT n % 6, n % 600, n % 11 FROM generate_series(0, 1799) n; INSERT INTO rates SELECT n, n FROM generate_series(0, 30) n;
+		INSERT INTO payments SELECT n % 7, n % 6, nullif(n % 43, 3), n % 13 FROM generate_series(0, 999) n`)
+	const billed = "(SELECT sum(l.amount) FROM bills b, lines l WHERE l.k = b.k AND l.bill = b.id AND b.k = KB AND b.client = c.id)"
+	const paid = "(SELECT sum(p.amount) FROM payments p WHERE p.home = KA AND p.client = c.id)"
+	queries := lines(`
+		SELECT c.id, BILLED, PAID FROM clients c WHERE c.k = KA ORDER BY 1
+		SELECT count(*), sum(owed) FROM (SELECT c.due, BILLED - PAID AS owed FROM clients c WHERE c.k = KA) t WHERE due > owed
+		SELECT c.id % 3, sum(BILLED), max(PAID) FROM clients c WHERE c.k = KA GROUP BY 1 ORDER BY 1
+		SELECT c.k, c.id, BILLED FROM clients c WHERE c.due < 50 ORDER BY 1, 2
+		SELECT c, BILLED, PAID, r.rate FROM clients c LEFT JOIN rates r ON r.client = c.id WHERE c.k = KA ORDER BY c.id LIMIT 35 OFFSET 2
+		SELECT c.id, p.amount, BILLED FROM payments p LEFT JOIN clients c ON c.k = KA AND c.id = p.client WHERE p.home = KA ORDER BY 1, 2
+		SELECT c.id, (SELECT count(*) FROM bills b JOIN payments p ON p.amount = b.id WHERE b.k = c.k AND b.client = c.id) FROM clients c WHERE c.k = KA ORDER BY 1
+		SELECT c.id FROM clients c WHERE c.k = KA AND PAID > 20 AND NOT EXISTS (SELECT FROM bills b WHERE b.k = c.k AND b.client = c.id AND b.id < 99) ORDER BY 1`)
+	spell := func(sql string, a, b int) string {
+		sql = strings.NewReplacer("BILLED", billed, "PAID", paid).Replace(sql)
+		return strings.NewReplacer("KA", fmt.Sprint(a), "KB", fmt.Sprint(b)).Replace(sql)
+	}
+	for _, keys := range [][2]int{{1, 1}, {2, 2}, {3, 3}, {1, 2}, {1, 3}, {2, 3}} { // some of these share a shard
+		for _, sql := range queries {
+			require.NotEmpty(t, w.stock.must(spell(sql, keys[0], keys[1])), sql)
+			w.same(spell(sql, keys[0], keys[1]))
+		}
+	}
+	w.must("UPDATE lines SET note = repeat('x', 200000) WHERE k = 1") // more than can be gathered
+	w.same(spell(strings.Replace(queries[0], "BILLED", strings.Replace(billed, "l.amount", "length(l.note)", 1), 1), 1, 1))
 }

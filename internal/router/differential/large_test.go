@@ -31,7 +31,8 @@ func TestManyRows(t *testing.T) {
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"answers": testLargeAnswers, "bounds": testBounds, "routes": testRoutes, "portals": testPortals,
 		"early binds": testEarlyBinds, "changes after a bind": testChangesAfterABind, "cancel": testCancel, "crowd": testCrowd,
-		"changes to a bound batch": testChangesToABoundBatch, "correlated subqueries": testCorrelatedSubqueries, "DDL after a bind": testDDLAfterABind,
+		"changes to a bound batch": testChangesToABoundBatch, "correlated subqueries": testCorrelatedSubqueries, "anchored tables": testAnchoredTables,
+		"DDL after a bind": testDDLAfterABind,
 	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

@@ -190,7 +190,7 @@ func (c *compiler) query(stmt *pg.SelectStmt, fields []Field) (_ *step, err erro
 		return nil, err
 	}
 	// Each attempt gathers more of what the query reads.
-	for _, reach := range []reach{nothing, subqueries, unshardedTables, shardedTables} {
+	for _, reach := range []reach{nothing, subqueries, unshardedTables, unanchoredTables, shardedTables} {
 		attempt := proto.CloneOf(body)
 		if changed, err := c.gather(attempt, reach, nil); err != nil {
 			return nil, err

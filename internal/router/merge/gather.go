@@ -16,18 +16,19 @@ const (
 	nothing reach = iota
 	subqueries
 	unshardedTables
+	unanchoredTables // of the sharded ones
 	shardedTables
 )
 
 // gather replaces what a query reads with inputs. Ctes are the WITH queries in
 // sight. It reports whether it replaced anything of that kind.
 func (c *compiler) gather(stmt *pg.SelectStmt, reach reach, ctes []string) (changed bool, err error) {
-	if reach == nothing {
+	if reach == nothing || reach == unanchoredTables && (takesVersions(stmt) || !hasCorrelated(stmt)) {
 		return false, nil
 	}
 	g := gatherer{compiler: c, reach: reach, whole: proto.CloneOf(stmt), names: countNames(stmt), subqueries: map[*pg.SelectStmt]*input{}, exists: map[*pg.SelectStmt]bool{}}
 	g.level(stmt, ctes, nil)
-	return g.changed, g.err
+	return g.changed && (reach != unanchoredTables || g.looksUp), g.err
 }
 
 type gatherer struct {
@@ -41,6 +42,8 @@ type gatherer struct {
 	// exists has the subqueries of EXISTS.
 	exists  map[*pg.SelectStmt]bool
 	changed bool
+	// looksUp says that a correlated subquery has an anchored table.
+	looksUp bool
 	err     error
 }
 
@@ -135,22 +138,28 @@ func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []F
 // tables replaces those of a query's members that are within reach, or are the source of a join.
 func (g *gatherer) tables(members, outer []*member, level *pg.SelectStmt) {
 	lookups := lookupsFor(members, outer, level, g.exists[level])
-	if g.reach == shardedTables {
+	if g.reach == unanchoredTables {
+		anchor(members, outer, level)
+	}
+	if g.reach >= unanchoredTables {
 		members = planJoins(members, slices.DeleteFunc(slices.Clone(outer), func(m *member) bool { return m.input == nil }), level)
 	}
 	c, whole, sources := g.compiler, g.whole, map[*member]bool{}
 	for _, m := range slices.Backward(members) {
-		if m.sharded != (g.reach == shardedTables) && !sources[m] {
+		if m.sharded != (g.reach >= unanchoredTables) && !sources[m] {
 			continue
 		}
 		if m.join != nil {
 			sources[m.join.source] = true
 		}
+		m.input = &input{early: true, compile: func() (*step, []column, error) { return c.table(m, whole) }}
+		if m.rows = c.newInput(m.input); m.anchored {
+			g.looksUp = g.looksUp || len(outer) > 0
+			continue
+		}
 		if m.takeVersion(level); g.err == nil {
 			g.err = g.typeRows(m, level)
 		}
-		m.input = &input{early: true, compile: func() (*step, []column, error) { return c.table(m, whole) }}
-		m.rows = c.newInput(m.input)
 		rows, narrowed := m.rows, lookups[m]
 		if narrowed != nil {
 			rows = c.newInput(&input{lookup: narrowed})

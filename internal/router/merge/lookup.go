@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // A correlated subquery runs once for each outer row, and an input has no index. So where the subquery equates some of
@@ -17,6 +18,11 @@ import (
 
 // buckets keeps them short for the largest input, and their jsonb small.
 const buckets = 1 << 15
+
+// steadyTypes print alike under any settings. To fix those for each bucket would take longer than the rest of the hashing.
+var steadyTypes = []uint32{
+	pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.UUIDOID, pgtype.BoolOID,
+}
 
 // lookup stands for the rows of an input that may match an outer row.
 type lookup struct {
@@ -135,7 +141,8 @@ func (c *compiler) bucketOf(l *lookup, rows string) (string, error) {
 		if col.asText {
 			value = "zoneproof.exact_text(" + value + ")"
 		}
-		packed = append(packed, "zoneproof.exact_text(pg_catalog.array_agg("+value+"))")
+		pack := terse.Choose(slices.Contains(steadyTypes, col.oid), "pg_catalog.concat", "zoneproof.exact_text")
+		packed = append(packed, pack+"(pg_catalog.array_agg("+value+"))")
 		unpacked = append(unpacked, col.unnest(fmt.Sprintf("(zoneproof_bucket OPERATOR(pg_catalog.->>) %d)", i))+" AS "+columnName(i))
 	}
 	c.hashed = true

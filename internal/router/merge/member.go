@@ -20,6 +20,8 @@ type member struct {
 	sharded bool
 	key     string
 	keyType catalog.KeyType
+	// anchored says that it stays in the query. It is then gathered only if another is joined to it.
+	anchored bool
 	// conditions are those that each of its rows must meet to count.
 	conditions []condition
 	// filters are those among them that concern it alone.
@@ -152,7 +154,7 @@ func (f *fromClause) member(item *pg.Node) *member {
 		return f.gathered(item)
 	}
 	var route *plan.Plan
-	if route, f.err = f.routeOf(newSelect(nil, item)); route == nil || route.Scatters() && f.reach != shardedTables {
+	if route, f.err = f.routeOf(newSelect(nil, item)); route == nil || route.Scatters() && f.reach < unanchoredTables {
 		return nil
 	}
 	m := &member{alias: aliasOf(table), item: item, table: table, sharded: route.Scatters()}
@@ -176,7 +178,7 @@ func (f *fromClause) gathered(item *pg.Node) *member {
 		}
 	}
 	in := f.subqueries[query.GetSelectStmt()]
-	if in == nil || f.reach != shardedTables || name == "" || len(alias.GetColnames()) > 0 {
+	if in == nil || f.reach < unanchoredTables || name == "" || len(alias.GetColnames()) > 0 {
 		return nil
 	}
 	m := &member{alias: name, input: in, rows: query.GetSelectStmt().GetFromClause()[0]}
