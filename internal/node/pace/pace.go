@@ -104,6 +104,9 @@ func (w *watch) run(ctx context.Context) (err error) {
 	if w.counters, err = findCounters(int(w.conn.PID())); err != nil {
 		return err
 	}
+	if err := prepare(ctx, w.conn); err != nil {
+		return err
+	}
 	for {
 		if err := w.pace(ctx); err != nil {
 			return err

@@ -11,20 +11,35 @@ import (
 	"zoneproof/internal/wal"
 )
 
+// prepare comes before the rest of this file. On a cluster of several shards, to plan the first of these takes
+// many times as long as to run it, since its function is wrapped.
+func prepare(ctx context.Context, conn *pgconn.PgConn) error {
+	for name, sql := range map[string]string{
+		"end":        "SELECT pg_current_wal_insert_lsn()",
+		"little":     "SELECT pg_logical_emit_message(false, 'zoneproof.barrier', '')",
+		"statements": statementsSQL,
+	} {
+		if _, err := conn.Prepare(ctx, name, sql, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // findEnd counts the WAL that is still in PostgreSQL's buffers too.
 func findEnd(ctx context.Context, conn *pgconn.PgConn) (wal.LSN, error) {
-	return askLSN(ctx, conn, "SELECT pg_current_wal_insert_lsn()")
+	return askLSN(ctx, conn, "end")
 }
 
 // writeLittle gives up if a parked backend holds it up, by a spinlock.
 func writeLittle(ctx context.Context, conn *pgconn.PgConn) (wal.LSN, error) {
 	ctx, cancel := context.WithTimeout(ctx, calm)
 	defer cancel()
-	return askLSN(ctx, conn, "SELECT pg_logical_emit_message(false, 'zoneproof.barrier', '')")
+	return askLSN(ctx, conn, "little")
 }
 
-func askLSN(ctx context.Context, conn *pgconn.PgConn, sql string) (wal.LSN, error) {
-	result := conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
+func askLSN(ctx context.Context, conn *pgconn.PgConn, name string) (wal.LSN, error) {
+	result := conn.ExecPrepared(ctx, name, nil, nil, nil).Read()
 	if result.Err != nil {
 		return 0, result.Err
 	}
@@ -60,7 +75,7 @@ type suspects struct {
 // next searches again, now that the WAL has reached end.
 func (s suspects) next(ctx context.Context, conn *pgconn.PgConn, end wal.LSN) (suspects, error) {
 	found := suspects{at: time.Now(), lasting: map[statement]wal.LSN{}}
-	result := conn.ExecParams(ctx, statementsSQL, nil, nil, nil, nil).Read()
+	result := conn.ExecPrepared(ctx, "statements", nil, nil, nil).Read()
 	for _, row := range result.Rows {
 		pid, err := strconv.Atoi(string(row[0]))
 		if err != nil {
