@@ -187,6 +187,19 @@ func TestWhatCannotBeDecodedIsRefused(t *testing.T) {
 	require.Equal(t, "54000", code(ddl("DROP TRIGGER zoneproof_row_size ON t"), "UPDATE t SET v = "+huge))
 }
 
+// A row of a few large values is measured by its columns, each of which must count.
+func TestEachColumnCountsTowardsARowsSize(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl(`CREATE TABLE t (gone int, "a ""b" text, v varchar, b bytea, j jsonb, n numeric[])`), ddl("ALTER TABLE t DROP gone"))
+	const large, huge = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 4000) n)", "repeat(repeat('\"', 1000), 70000)"
+	s.commit("INSERT INTO t VALUES (" + large + ", NULL, 'b', '[1]', '{1}')")
+	for column, value := range map[string]string{"v": huge, "b": huge + "::bytea", "j": swollenJSON, "n": swollenArray} {
+		var refusal *pgconn.PgError
+		require.ErrorAs(t, s.try("UPDATE t SET "+column+" = "+value), &refusal, column)
+		require.Equal(t, "54000", refusal.Code, "%s: %s", column, refusal)
+	}
+}
+
 // These take a few hundred bytes on disk, and 137 MB as text.
 const swollenArray, swollenJSON = "array_fill(1e131071, ARRAY[1100])", "('[' || repeat('1e131071,', 1100) || '0]')::jsonb"
 
