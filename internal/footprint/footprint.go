@@ -47,13 +47,13 @@ func (f *Footprint) Add(other *Footprint) {
 	} else if !other.Empty() {
 		f.Tables.add(&other.Tables)
 	}
-	for _, mark := range other.marks() {
+	for _, mark := range other.Marks() {
 		f.add(mark)
 	}
 }
 
 func (f *Footprint) add(mark uint32) {
-	switch marks := f.marks(); {
+	switch marks := f.Marks(); {
 	case f.EveryKey() || slices.Contains(marks, mark):
 	case mark == everything || len(marks) == len(f.Keys):
 		f.Keys = Everything.Keys
@@ -68,6 +68,11 @@ func (f *Footprint) Empty() bool { return f.Keys[0] == 0 }
 // EveryKey reports whether it has no list of keys, and so counts as using all.
 func (f *Footprint) EveryKey() bool { return f.Keys[0] == everything }
 
+// OnlyKeys reports whether it has some rows of sharded tables, all by their keys, and nothing else.
+func (f *Footprint) OnlyKeys() bool {
+	return !f.Empty() && !f.EveryKey() && slices.Min(f.Marks()) > sessionLocks
+}
+
 // SeveralKeys reports whether it has more than one.
 func (f *Footprint) SeveralKeys() bool { return f.EveryKey() || f.Keys[1] != 0 }
 
@@ -76,8 +81,8 @@ func (f *Footprint) Overlaps(other *Footprint) bool {
 	if f.EveryKey() || other.EveryKey() {
 		return !f.Empty() && !other.Empty()
 	}
-	theirs := other.marks()
-	return slices.ContainsFunc(f.marks(), func(mark uint32) bool { return slices.Contains(theirs, mark) })
+	theirs := other.Marks()
+	return slices.ContainsFunc(f.Marks(), func(mark uint32) bool { return slices.Contains(theirs, mark) })
 }
 
 // Meets reports whether two footprints may share both a key and a table.
@@ -86,7 +91,8 @@ func (f *Footprint) Meets(other *Footprint) bool {
 	return f.Overlaps(other) && (other.Tables.Any() || tables.Includes(&f.Tables))
 }
 
-func (f *Footprint) marks() []uint32 { return beforeZero(f.Keys[:]) }
+// Marks lists those of its keys.
+func (f *Footprint) Marks() []uint32 { return beforeZero(f.Keys[:]) }
 
 func beforeZero(marks []uint32) []uint32 {
 	if end := slices.Index(marks, 0); end >= 0 {
@@ -97,7 +103,7 @@ func beforeZero(marks []uint32) []uint32 {
 
 // Text has the keys, in up to 128 hexadecimal digits.
 func (f *Footprint) Text() string {
-	data, _ := binary.Append(nil, binary.BigEndian, f.marks()) // numbers always encode
+	data, _ := binary.Append(nil, binary.BigEndian, f.Marks()) // numbers always encode
 	return hex.EncodeToString(data)
 }
 

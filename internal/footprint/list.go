@@ -23,7 +23,7 @@ func (l *List) AddKeys(hashes ...uint64) {
 
 // Add adds a footprint's keys. Hash is that of one of them, or zero.
 func (l *List) Add(f *Footprint, hash uint64) {
-	switch marks := f.marks(); {
+	switch marks := f.Marks(); {
 	case f.EveryKey():
 		*l = List{everyKey: true}
 	case len(marks) == 1 && hash != 0 && marks[0] == MarkOf(hash):
@@ -61,7 +61,7 @@ func (l *List) Shares(shardOf func(hash uint64) int) map[int]Share {
 
 // Overlaps reports whether it may share a key with a footprint.
 func (s Share) Overlaps(f *Footprint) bool {
-	return len(s) == 0 || f.EveryKey() || slices.ContainsFunc(f.marks(), func(mark uint32) bool {
+	return len(s) == 0 || f.EveryKey() || slices.ContainsFunc(f.Marks(), func(mark uint32) bool {
 		_, found := slices.BinarySearch(s, mark)
 		return found
 	})

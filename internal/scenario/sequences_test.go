@@ -2,9 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"strconv"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -40,16 +37,8 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 	}
 	spender.must("BEGIN")
 	// No WAL leaves, but A still answers probes. A cut would end the lease, and so hold back every answer.
-	senders := s.beneath(s.p).must("SELECT string_agg(pid::text, ' ') FROM pg_stat_replication")
-	signalSenders := func(signal syscall.Signal) {
-		for text := range strings.FieldsSeq(senders) {
-			pid, err := strconv.Atoi(text)
-			require.NoError(t, err)
-			s.Signal(pid, signal)
-		}
-	}
 	s.Pause(s.b.Name)
-	signalSenders(syscall.SIGSTOP)
+	resume := s.stopSenders()
 	var first []<-chan answer
 	for i, sql := range draws {
 		first = append(first, clients[i].send(sql))
@@ -68,7 +57,7 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // for answers that don't wait
 	s.CutLink(s.p.Name, s.a.Name)
 	s.CutLink(s.p.Name, s.b.Name)
-	signalSenders(syscall.SIGCONT)
+	resume()
 	s.failOver()
 	require.Equal(t, "t", s.near(s.a).must(drawLogged+" > "+<-spent))
 	for i, sql := range draws {

@@ -27,4 +27,6 @@ every round, and the two can't be told apart.
 The other reason is where the rule lives. Now one function in the node lets every byte out. With the patch, half of rule 1 would
 be in the router, for each kind of request that can reveal something.
 
+Most reads have since been [spared the barrier](settled-reads.md), and the primary's question now travels while they run.
+
 A read that can't afford the round trip can go to a replica with a token.

@@ -54,6 +54,9 @@ type Moment time.Duration
 // Now reads that clock.
 func Now() Moment { return Moment(pulse.Clock(unix.CLOCK_BOOTTIME)) }
 
+// Ticket stands for a moment in one Primary's epoch. It is never zero.
+type Ticket uint64
+
 // Primary is the right to serve one established epoch.
 type Primary interface {
 	Epoch() wal.Epoch
@@ -65,6 +68,11 @@ type Primary interface {
 	// must not block. The only error is ErrEnded, which it also gives when no
 	// replica has answered for seconds, although the epoch may go on.
 	Pass(release func(durable wal.LSN, err error))
+	// Ask has a replica confirm the epoch, and doesn't block.
+	Ask() Ticket
+	// Confirm is Pass for bytes that show only what has passed, and whose request came before their ticket was asked
+	// for. If behind is set, they may also show what is at the gate now. It begins no round, and calls back no later than any later Pass.
+	Confirm(ticket Ticket, behind bool, release func(durable wal.LSN, err error))
 	// Led reports whether its lease shows that no later epoch had served anyone by a past moment.
 	// It may block for a round trip to a replica, or for half a second if none answers.
 	Led(at Moment) bool

@@ -43,7 +43,8 @@ type Gate struct {
 	// probed is the number of the latest probe. It rises with each round, and is never ahead of the boot clock.
 	probed uint64
 	// granted is the end of the last long lease.
-	granted duty.Moment
+	granted    duty.Moment
+	confirming confirmations
 	// news, unless it is nil, has those who wait for a lease.
 	news chan struct{}
 	// timed is a round that began at timedAt and has not passed, or zero.
@@ -84,7 +85,7 @@ func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
 // Run makes rounds while there are waiters. When ctx ends or PostgreSQL fails,
 // it fails every waiter, and all that come later.
 func (g *Gate) Run(ctx context.Context, measure Measure) error {
-	defer g.update(func() { g.ended = true })
+	defer g.update(false, func() { g.ended = true })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -101,7 +102,7 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 		if !round.Barrier {
 			g.probe(round.Probe)
 		}
-		g.update(func() {
+		g.update(false, func() {
 			g.measuring = false
 			g.tally.Add(round)
 		})
@@ -138,7 +139,7 @@ func (g *Gate) begin() (Round, batch.Gathering) {
 
 // Acknowledge takes a replica's ack, and releases the waiters that it covers.
 func (g *Gate) Acknowledge(from election.Seat, ack Ack) {
-	g.update(func() {
+	g.update(false, func() {
 		if !g.ended {
 			g.tally.Acknowledge(from, ack)
 			g.granted = max(g.granted, duty.Moment(ack.Granted))
@@ -153,10 +154,10 @@ func (g *Gate) Hurry(hurried bool) {
 	g.hurried = hurried
 }
 
-// Expire fails the waiters of every round that has begun. The gate goes on.
-func (g *Gate) Expire() { g.update(func() { g.expired = g.begun }) }
+// Expire fails the waiters of every round that has begun, and all who wait for a confirmation. The gate goes on.
+func (g *Gate) Expire() { g.update(true, func() { g.expired = g.begun }) }
 
-func (g *Gate) update(change func()) {
+func (g *Gate) update(expire bool, change func()) {
 	g.releasing.Lock()
 	defer g.releasing.Unlock()
 	g.mu.Lock()
@@ -177,19 +178,19 @@ func (g *Gate) update(change func()) {
 	for count < len(g.waiters) && g.waiters[count].round <= max(passed, g.expired) {
 		count++
 	}
-	if count > 0 {
-		g.due = append(g.due[:0], g.waiters[:count]...)
-		g.waiters = slices.Delete(g.waiters, 0, count)
-	}
+	g.due = append(g.confirming.leaving(g.due[:0], &g.tally, expire || g.ended), g.waiters[:count]...)
+	g.waiters = slices.Delete(g.waiters, 0, count)
+	probe := g.nextConfirmation()
 	g.mu.Unlock()
-	for _, w := range g.due[:count] {
+	g.send(probe)
+	for _, w := range g.due {
 		if w.round <= passed {
 			w.release(durable, nil)
 		} else {
 			w.release(0, duty.ErrEnded)
 		}
 	}
-	clear(g.due[:count])
+	clear(g.due)
 }
 
 // Progress is how far a gate has come.
@@ -197,6 +198,8 @@ type Progress struct {
 	Begun, Passed uint64
 	// Probed is the number of the latest probe, which may be sent again.
 	Probed uint64
+	// Unconfirmed says that some ticket waits for a probe's answer.
+	Unconfirmed bool
 	// Measuring says that round Begun is waiting for PostgreSQL.
 	Measuring bool
 	// Durable covers all that the gate has released.
@@ -210,7 +213,7 @@ func (g *Gate) Progress() Progress {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	passed, durable := g.tally.Passed()
-	return Progress{Begun: g.begun, Passed: passed, Probed: g.probed, Measuring: g.measuring, Durable: durable, Acknowledged: g.tally.acknowledged}
+	return Progress{Begun: g.begun, Passed: passed, Probed: g.probed, Unconfirmed: g.unconfirmed(), Measuring: g.measuring, Durable: durable, Acknowledged: g.tally.acknowledged}
 }
 
 // Everywhere is a position that all three seats hold.

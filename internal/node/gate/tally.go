@@ -39,8 +39,9 @@ type Tally struct {
 	acks    [election.Seats]Ack
 	passed  uint64
 	durable wal.LSN
-	// confirmed is the highest probe that either replica has answered.
+	// confirmed is the highest probe that either replica has answered, and quicker the first that did.
 	confirmed uint64
+	quicker   election.Seat
 	// acknowledged only tells of progress.
 	acknowledged wal.LSN
 }
@@ -53,6 +54,9 @@ func (t *Tally) Add(round Round) {
 
 // Acknowledge takes a replica's ack.
 func (t *Tally) Acknowledge(from election.Seat, ack Ack) {
+	if ack.Probe > t.confirmed {
+		t.quicker = from
+	}
 	last := &t.acks[from]
 	last.Flushed, last.Probe = max(last.Flushed, ack.Flushed), max(last.Probe, ack.Probe)
 	t.acknowledged, t.confirmed = max(t.acknowledged, ack.Flushed), max(t.confirmed, ack.Probe)

@@ -130,6 +130,7 @@ func (c *cachedReads) answer(m *member) bool {
 		read.peer.forget(read.stream)
 		return true
 	}
+	m.settling.spare(m.stream, p, &m.request.Footprint)
 	m.release(p)
 	return true
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve"
@@ -271,6 +272,7 @@ type txn struct {
 	tag     wire.Tag
 	gid     string
 	routing owners.Routing
+	rows    footprint.Footprint
 	inbox   chan wire.Reply
 }
 
@@ -300,7 +302,7 @@ func settings(pairs ...string) func(*wire.Open) {
 }
 
 func (x *txn) send(end wire.End, steps ...[]wire.Step) *txn {
-	request := wire.Request{Stream: x.id, Open: x.open, Catalog: x.catalog, End: end, Tag: x.tag, GID: x.gid, Routing: x.routing}
+	request := wire.Request{Stream: x.id, Open: x.open, Catalog: x.catalog, End: end, Tag: x.tag, GID: x.gid, Routing: x.routing, Footprint: x.rows}
 	for _, some := range steps {
 		request.Steps = append(request.Steps, some...)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/transfer"
@@ -95,10 +96,18 @@ func (s *Server) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, er
 	connect := func(ctx context.Context, settings map[string]string) (*pgconn.PgConn, error) {
 		return s.config.Postgres.Connect(ctx, postgres.Superuser, settings)
 	}
+	order, err := s.orderOf(d)
+	if err != nil {
+		return fate, err
+	}
+	commit := order.Unsettle(&footprint.Everything)
 	err = s.tenures.Commit(d, "a vouch", owners.All, func() (err error) {
 		fate, err = transfer.Adopt(d.Postgres, connect, call)
 		return err
 	})
+	if err == nil { // or it may yet commit, and this epoch's reads all wait for rounds
+		settle(d.Primary, commit)
+	}
 	return fate, err
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/serve/commits"
 	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -27,6 +28,11 @@ type parcel struct {
 	fallback wire.Outcome
 	// confirm is for an answer from the cache. It gets the gate's verdict, and says whether the reply may go on.
 	confirm func(wal.LSN, error) bool
+	// settlement is that of the rows that it shows, and ticket is set unless they are unsettled.
+	settlement commits.Settlement
+	ticket     duty.Ticket
+	// commit is the one that it may tell of, or nil.
+	commit *commits.Commit
 }
 
 func (p *parcel) withdrawn(upTo wal.LSN, err error) bool {
@@ -38,6 +44,7 @@ func (st *stream) release(p *parcel) {
 	switch {
 	case p.Outcome >= wire.Aborted: // it holds nothing that PostgreSQL said
 		st.send(p, true)
+		settle(st.duty.Primary, p.commit)
 	case st.onReplica() && !st.mayRead():
 		if !p.withdrawn(0, duty.ErrEnded) {
 			st.send(p, false)
@@ -47,6 +54,7 @@ func (st *stream) release(p *parcel) {
 	case st.skipsGate(p):
 		p.Durable = st.duty.Primary.Durable()
 		st.send(p, true)
+		settle(st.duty.Primary, p.commit)
 	default:
 		st.passGate(p)
 	}
@@ -55,7 +63,12 @@ func (st *stream) release(p *parcel) {
 // passGate also waits for reply holds (rule 20).
 func (st *stream) passGate(p *parcel) {
 	d, began, prompt := st.duty, st.server.meters.gate.Begin(), st.commits.Prompt()
-	d.Primary.Pass(func(durable wal.LSN, err error) {
+	passed := func(durable wal.LSN, err error) {
+		if p.commit != nil && err != nil {
+			go whenDurable(d.Primary, p.commit.Passed)
+		} else if p.commit != nil {
+			p.commit.Passed()
+		}
 		send := func() {
 			st.server.meters.gate.End(began)
 			if p.withdrawn(durable, err) {
@@ -75,7 +88,12 @@ func (st *stream) passGate(p *parcel) {
 		} else {
 			st.server.orders.Of(d.Primary).Answer(send)
 		}
-	})
+	}
+	if p.settlement != commits.Unsettled {
+		d.Primary.Confirm(p.ticket, p.settlement == commits.AtGate, passed)
+	} else if d.Primary.Pass(passed); p.commit != nil {
+		p.commit.Queued()
+	}
 }
 
 // releaseFromReplica waits only for a block's answer, which the next right can pass if this one ends.

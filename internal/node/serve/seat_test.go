@@ -29,6 +29,8 @@ type seat struct {
 	lagging atomic.Bool
 	// fenced says that neither confirms the epoch.
 	fenced atomic.Bool
+	// probesPass says that they confirm it even while the gate is shut.
+	probesPass atomic.Bool
 	// switchover stands in for the seat's part of a planned failover.
 	switchover func(context.Context, duty.Drain) error
 
@@ -101,6 +103,17 @@ func (s *seat) openGate() {
 	defer s.gate.Unlock()
 	s.shut = false
 	s.releaseAll()
+}
+
+func (*seat) Ask() duty.Ticket { return 1 }
+
+// Confirm waits at a shut gate, unless only the WAL is stuck.
+func (r right) Confirm(_ duty.Ticket, behind bool, release func(wal.LSN, error)) {
+	if r.probesPass.Load() && !behind && !r.over() {
+		release(r.Durable(), nil)
+	} else {
+		r.Pass(release)
+	}
 }
 
 func (s *seat) Led(duty.Moment) bool { return !s.fenced.Load() }

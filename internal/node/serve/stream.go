@@ -55,8 +55,9 @@ type stream struct {
 	// tenureAtStart is no later than that of its first snapshot.
 	tenureAtStart owners.Tenure
 	session
-	commits commits.Stream
-	writer  holds.Writer
+	commits  commits.Stream
+	settling settling
+	writer   holds.Writer
 
 	mu       sync.Mutex
 	next     *wire.Request
@@ -95,6 +96,7 @@ func (st *stream) run(request *wire.Request) {
 		j.refuseRetired()
 		j.refuseFenced()
 		if !j.asksOnlyPosition() {
+			st.settling.beforeRun(j)
 			st.runInTurn(j)
 		}
 		j.followResets()
@@ -120,7 +122,9 @@ func (st *stream) run(request *wire.Request) {
 	st.returnBackend()
 	j.noteEnd()
 	st.server.moves.Rows.Leave(&st.writer)
-	st.release(j.reply())
+	last := j.reply()
+	last.commit = st.settling.commit
+	st.release(last)
 }
 
 // admit finds the right under which the stream runs and a place for it, or ends the job.

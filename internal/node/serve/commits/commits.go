@@ -43,6 +43,8 @@ type Order struct {
 	spans     map[string]wire.Span
 	// ending has the parts that are finished, but not durably.
 	ending map[string]*part
+	// ungated counts each Commit until it has passed the gate, and beforeGate until it has come there.
+	ungated, beforeGate census
 }
 
 // part is a prepared transaction.

@@ -57,6 +57,9 @@ const (
 	Everywhere = ^Places(0)
 )
 
+// ReadsOnlyTables reports whether one statement is inert, and names no sequence or view.
+func (j *Judge) ReadsOnlyTables(sql string) bool { return j.Inert(sql) && j.Places(sql) != Everywhere }
+
 // Places returns all that one statement may read or write.
 func (j *Judge) Places(sql string) Places {
 	if found := j.read(sql); found.tame() {
