@@ -38,7 +38,7 @@ func TestAReadOvertakesNoCommitThatItShows(t *testing.T) {
 		key int
 		sql string
 	}{{-2, "UPDATE t SET k = -2 WHERE k = 2"}, {-3, "UPDATE t SET k = -k WHERE k = 3"}, {-4, "INSERT INTO u VALUES (4)"}, {strayKey, insertSQL(strayKey)}} {
-		s.await("the node has read the catalog", func() bool { return s.readsSettled(s.near(s.p, "BEGIN", readSQL(9))) })
+		s.await("the node has read the catalog", func() bool { return s.readsSettled(9) })
 		bystander, inBlock := s.near(s.p, "BEGIN", readSQL(9)), s.near(s.p, "BEGIN", countSQL(write.key))
 		writer, lone := s.near(s.p, idle, "BEGIN", write.sql), s.near(s.p, countSQL(write.key))
 		resume := s.stopSenders()
@@ -68,14 +68,26 @@ func TestAReadOvertakesNoCommitThatItShows(t *testing.T) {
 }
 
 // readsSettled reports whether a read in a block is answered while a barrier could not be.
-func (s *stage) readsSettled(reader *client) bool {
+func (s *stage) readsSettled(key int) bool {
+	reader := s.near(s.p, "BEGIN", readSQL(key))
 	resume := s.stopSenders()
 	s.flushRecord()
-	reading := reader.send(readSQL(9))
+	reading := reader.send(readSQL(key))
 	time.Sleep(moment / 2)
 	answered := len(reading) > 0
 	resume()
 	<-reading
 	reader.do("ROLLBACK")
 	return answered
+}
+
+// No commit of its own unsettles the row, so only the unanswered probe holds the read back.
+func TestAFencedPrimaryAnswersNoReadOfSettledRows(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	key := s.keyOn(0)
+	s.await("the node has read the catalog", func() bool { return s.readsSettled(key) })
+	reader := s.near(s.p, "BEGIN", readSQL(key))
+	s.isolate()
+	trapped{s: s, key: key}.overwrite()
+	s.requireFailure(reader.do(readSQL(key)))
 }

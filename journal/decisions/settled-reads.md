@@ -43,5 +43,6 @@ Once a pure request's answer has been read, the node looks at the keys of all it
 
 A read that a stale page had made write WAL used to be stopped with its barrier (rule 26). It is now like [any other that reads one](../bugs/query-reads-a-stale-page.md).
 
-**Tests.** `TestAReadOvertakesNoCommitThatItShows` stops the walsenders, so that probes pass and WAL does not, and then loses the commit in a failover. `TestFencingCoversOpenSessions` has a fenced primary's reads.
+**Tests.** `TestAReadOvertakesNoCommitThatItShows` stops the walsenders, so that probes pass and WAL does not, and then loses the commit in a failover. `TestAFencedPrimaryAnswersNoReadOfSettledRows` reads from a primary that has been replaced.
+Each failed when the check that it guards was removed. The older tests of fencing did not, since their writers unsettle the row.
 `TestOnlyAReadOfSettledRowsNeedsNoRound`, `TestAConfirmationNeedsAProbeFromAfterItsTicket` and those of `commits/settled_test.go` cover the cases.
