@@ -19,6 +19,8 @@ const (
 	longestWait = 16 * time.Millisecond
 	// decay forgets a crowd within some dozens of batches.
 	decay = 0.97
+	// A crowd that has shrunk by more than this factor was a backlog, and is halved with each batch.
+	backlogFactor = 4
 )
 
 // FewReads is the Few of a crowd of reads.
@@ -57,6 +59,9 @@ func (c *Crowd) Next() (none Gathering) {
 	if most < 2 { // a lone client never waits
 		c.lately = 0
 		return none
+	}
+	if c.lately > float64(backlogFactor*most) {
+		c.lately /= 2
 	}
 	if c.lately = max(float64(most), c.lately*decay); c.lately < float64(c.Few) {
 		return none

@@ -23,6 +23,12 @@ func TestAGatheringFollowsTheCrowdAndTheWork(t *testing.T) {
 	require.Equal(t, Gathering{5, 3 * ms}, settle(10, ms))
 	require.Equal(t, Gathering{20, 6 * ms}, settle(40, 2*ms))
 	require.Equal(t, Gathering{48, longestWait}, settle(1000, time.Second))
+	var after Gathering
+	for range 8 {
+		c.See(3)
+		after = c.Next()
+	}
+	require.LessOrEqual(t, after.Quorum, 6, "a backlog that has gone")
 	c.See(1)
 	require.Zero(t, c.Next(), "a lone client, however large the crowd was before")
 }

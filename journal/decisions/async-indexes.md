@@ -34,7 +34,7 @@ Call the row's shard the *source*, and the shard that owns the value's hash the 
 only after the keeper's answer has passed the gate. The source removes only rows of that value and no later date. So rule 21's argument for sweeps stands, with the outbox's removal in the place of the
 row's commit. So do those for chunk moves, which write their rows' entries first, and for restores and vouches, which rest only on an entry being durable before some later record of the source.
 
-**2. A listing has all the rest.** It is one snapshot of the outbox, which then passes the gate, so no later epoch had acknowledged anything when it was asked for. It starts at the oldest writer that was
+**2. A listing has all the rest.** It is one snapshot of the outbox, after which a replica confirms the epoch, so no later epoch had acknowledged anything when it was asked for. It starts at the oldest writer that was
 running or had a row in an earlier listing of the same primary. It says if it was cut short, and the feeder remembers which hashes it left out. As a replica's heartbeat does, it gives the age of the
 oldest prepared part, so it has every commit that any shard had shown that long before. Its position was durable before the snapshot, and the commits that were under way at that time have been outlasted,
 since PostgreSQL logs a commit a moment before any snapshot has it.
@@ -97,7 +97,7 @@ The row of eight shards was measured when a token that had met a commit always w
 
 - Each router asked every 150 ms whether a feeder was needed. By arithmetic a dozen of 120 would have taken over at once, just as a zone was lost. They now share twenty such questions a second.
 - A lookup that met a commit across shards tried the same watermarks three times, and then asked every shard. It now waits for newer ones.
-- Ten rounds a second about doubled an idle shard's CPU. An unused index now gets two, which has not cured that. The cause was not found.
+- Ten rounds a second about doubled an idle shard's CPU. An unused index then got two, which did not cure that: any round of the gate kept the shard from resting. A listing [now needs none](settled-reads.md#other-answers).
 
 ## Limits
 

@@ -15,8 +15,9 @@ import (
 type confirmations struct {
 	// sent is the number of that probe, and sentToBoth of the last that went to both replicas.
 	sent, sentToBoth uint64
-	// wanted is the latest ticket.
+	// wanted is the latest of the tickets, which asked counts.
 	wanted  duty.Ticket
+	asked   uint64
 	waiters []confirmee
 	// probeOne, if set, takes the other probes.
 	probeOne func(to election.Seat, number uint64)
@@ -50,6 +51,7 @@ func (g *Gate) Ask() duty.Ticket {
 	g.mu.Lock()
 	ticket := duty.Ticket(g.probed + 1)
 	g.confirming.wanted = ticket
+	g.confirming.asked++
 	probe := g.nextConfirmation()
 	g.mu.Unlock()
 	g.send(probe)
@@ -64,6 +66,7 @@ func (g *Gate) nextConfirmation() (probe dueProbe) {
 	}
 	g.probed = max(g.probed+1, uint64(duty.Now()))
 	probe = dueProbe{number: g.probed, both: c.probeOne == nil || g.probed > c.sentToBoth+uint64(renewal), to: g.tally.quicker}
+	g.probing.sending(g.probed)
 	if c.sent = g.probed; probe.both {
 		c.sentToBoth = g.probed
 	}

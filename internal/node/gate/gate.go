@@ -45,6 +45,7 @@ type Gate struct {
 	// granted is the end of the last long lease.
 	granted    duty.Moment
 	confirming confirmations
+	probing    probeTimer
 	// news, unless it is nil, has those who wait for a lease.
 	news chan struct{}
 	// timed is a round that began at timedAt and has not passed, or zero.
@@ -142,6 +143,7 @@ func (g *Gate) Acknowledge(from election.Seat, ack Ack) {
 	g.update(false, func() {
 		if !g.ended {
 			g.tally.Acknowledge(from, ack)
+			g.probing.answered(g.tally.confirmed)
 			g.granted = max(g.granted, duty.Moment(ack.Granted))
 		}
 	})
@@ -198,6 +200,8 @@ type Progress struct {
 	Begun, Passed uint64
 	// Probed is the number of the latest probe, which may be sent again.
 	Probed uint64
+	// Asked counts the tickets.
+	Asked uint64
 	// Unconfirmed says that some ticket waits for a probe's answer.
 	Unconfirmed bool
 	// Measuring says that round Begun is waiting for PostgreSQL.
@@ -213,7 +217,10 @@ func (g *Gate) Progress() Progress {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	passed, durable := g.tally.Passed()
-	return Progress{Begun: g.begun, Passed: passed, Probed: g.probed, Unconfirmed: g.unconfirmed(), Measuring: g.measuring, Durable: durable, Acknowledged: g.tally.acknowledged}
+	return Progress{
+		Begun: g.begun, Passed: passed, Probed: g.probed, Asked: g.confirming.asked, Unconfirmed: g.unconfirmed(),
+		Measuring: g.measuring, Durable: durable, Acknowledged: g.tally.acknowledged,
+	}
 }
 
 // Everywhere is a position that all three seats hold.

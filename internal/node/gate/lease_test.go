@@ -128,3 +128,14 @@ func TestOnlyALaterProbeShowsThatAnEstablishedPrimaryLeads(t *testing.T) {
 		require.False(t, <-verdicts)
 	})
 }
+
+func TestTheGateTimesItsProbes(t *testing.T) {
+	const slow = 30 * time.Millisecond
+	probes := make(chan uint64, 1)
+	g := gate.New(func(number uint64) { probes <- number })
+	require.Zero(t, g.SlowestProbe())
+	g.Ask()
+	time.Sleep(slow)
+	g.Acknowledge(1, gate.Ack{Probe: <-probes})
+	require.GreaterOrEqual(t, g.SlowestProbe(), slow)
+}

@@ -28,3 +28,10 @@ func TestALongLeaseIsAskedForOnlyIfEveryReplicaIsFar(t *testing.T) {
 	require.Equal(t, 3*slow, asked(0, never))
 	require.Zero(t, asked(never, never))
 }
+
+func TestSlowProbesAskForALongLeaseOnlyOfALoneReplica(t *testing.T) {
+	const near, slow = time.Millisecond, 70 * time.Millisecond
+	require.Equal(t, near, leaseTrip(near, slow, [2]time.Duration{0, 0}))
+	require.Equal(t, slow, leaseTrip(near, slow, [2]time.Duration{never, 0}))
+	require.Zero(t, leaseTrip(0, slow, [2]time.Duration{never, never}))
+}

@@ -47,6 +47,7 @@ func TestShardRestsThroughItsOwnChecks(t *testing.T) {
 func TestRestEnds(t *testing.T) {
 	for name, disturb := range map[string]func(*idleShard){
 		"a request":         func(s *idleShard) { s.round(); s.ticks(1, true) },
+		"a settled read":    func(s *idleShard) { s.progress.Asked++; s.ticks(1, true) },
 		"a lagging replica": func(s *idleShard) { s.ticks(1, false) },
 		"a stuck check": func(s *idleShard) {
 			s.progress.Begun++

@@ -31,8 +31,10 @@ func (s *Server) listOutbox(ctx context.Context, d *duty.Duty, call *wire.ListOu
 	}
 	listing.Outranked, listing.Through.Shard, listing.Through.Vouch = outranked, s.config.Shard, d.Status.Vouch
 	listing.Calm = d.Log.Calm() > asyncindex.LongCalm
-	answer.Listing = &listing
-	answer.Durable, err = vet(ctx, d)
+	// A row that is not durable only adds an entry. A round would keep an idle shard from resting.
+	if answer.Listing = &listing; !d.Primary.Leads() {
+		answer.Durable, err = vet(ctx, d)
+	}
 	return answer, err
 }
 
@@ -51,7 +53,7 @@ func (s *Server) takeDelivery(ctx context.Context, d *duty.Duty, call *wire.Call
 }
 
 // searchAsync counts on answerRouted to refuse its answer if the values have moved since the call's tenure.
-func (s *Server) searchAsync(ctx context.Context, d *duty.Duty, call *wire.Call) (*wire.Found, error) {
+func (s *Server) searchAsync(ctx context.Context, d *duty.Duty, call *wire.Call) (wire.Answer, error) {
 	rows := call.Routing().Rows
 	behind, lag := s.keeper.feeds.Of(d.Primary).Watermarks.Behind(ctx, &asyncindex.Lookup{
 		Demand: *call.FindEntries.Async, Shards: int(call.Shards),
@@ -62,5 +64,9 @@ func (s *Server) searchAsync(ctx context.Context, d *duty.Duty, call *wire.Call)
 	})
 	found, err := s.keeper.asyncSearches.join(s.own, d, call.FindEntries, schema.FindEntries)
 	found.Shards, found.Lag = append(found.Shards, behind...), lag
-	return &found, err
+	answer := wire.Answer{Found: &found}
+	if err == nil { // the entries that its watermarks cover are durable, and one too many does no harm
+		answer.Durable, err = vetOwnRows(ctx, d, s.orders.Of(d.Primary))
+	}
+	return answer, err
 }

@@ -59,6 +59,27 @@ func TestOnlyAReadOfSettledRowsNeedsNoRound(t *testing.T) {
 	open.do(wire.Stay, increment(2))
 	behind(func() *txn { return open.using().send(wire.Commit) }, []uint64{1}, []uint64{4})
 
+	// A write that finds no row has only read.
+	n.seat.shutGate()
+	nothing := flagged(wire.Writes, query("UPDATE t SET n = 1 WHERE k = 1 AND n < 0"))
+	n.begin().using(1).do(wire.Commit, nothing)
+	taken := n.begin(block).using(1)
+	taken.do(wire.Stay, nothing)
+	taken.using().do(wire.Rollback)
+	n.seat.openGate()
+	n.seat.shutGate()
+	winner := write(increment(1), 1)()
+	n.awaitAtGate(1)
+	loser := n.begin(block).using(1).send(wire.Stay, nothing)
+	n.awaitAtGate(2)
+	n.seat.openGate()
+	winner.expect(wire.Done)
+	loser.expect(wire.Done)
+	behind(write(flagged(wire.Writes, query("INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING")), 1), nil, nil)
+	locker := n.begin(block).using(1)
+	locker.do(wire.Stay, increment(1))
+	behind(func() *txn { return locker.send(wire.Rollback) }, []uint64{1}, nil)
+
 	// None of these is a read of settled rows.
 	behind(func() *txn { return read() }, []uint64{1}, nil)
 	behind(write(query("SELECT last_value FROM s"), 1), []uint64{2}, nil)

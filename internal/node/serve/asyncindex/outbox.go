@@ -82,7 +82,7 @@ func (o *Outbox) Outranked(call *wire.ListOutbox) bool {
 // Work needs one of the node's own connections.
 type Work = func(context.Context, *pgconn.PgConn) (wire.Listing, error)
 
-// List gives the other fields, but for the shard and its vouch. They must then pass the gate. It has one Work run at a time.
+// List gives the other fields, but for the shard and its vouch. A replica must then confirm the epoch. It has one Work run at a time.
 func (o *Outbox) List(primary duty.Primary, commits Commits, call *wire.ListOutbox, run func(Work) (wire.Listing, error)) (wire.Listing, error) {
 	o.listing.Lock()
 	defer o.listing.Unlock()

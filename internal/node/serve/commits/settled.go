@@ -59,6 +59,13 @@ func (c *Commit) Queued() { c.count(-1, &c.order.beforeGate) }
 // Passed says that a round has passed which began after that.
 func (c *Commit) Passed() { c.count(-1, &c.order.ungated) }
 
+// Withdraw stands for both, if it has changed nothing or another Commit covers it. It does nothing to nil.
+func (c *Commit) Withdraw() {
+	if c != nil {
+		c.count(-1, &c.order.beforeGate, &c.order.ungated)
+	}
+}
+
 func (c *Commit) count(by int32, in ...*census) {
 	c.order.mu.Lock()
 	defer c.order.mu.Unlock()
@@ -67,9 +74,9 @@ func (c *Commit) count(by int32, in ...*census) {
 	}
 }
 
-// Settlement is that of all that has been read of some rows by now. A nil order has none settled.
+// Settlement is that of all that has been read of some rows by now, and of the catalog and the map. A nil order has none settled.
 func (o *Order) Settlement(rows *footprint.Footprint) Settlement {
-	if o == nil || !rows.OnlyKeys() {
+	if o == nil || !rows.Empty() && !rows.OnlyKeys() {
 		return Unsettled
 	}
 	o.mu.Lock()

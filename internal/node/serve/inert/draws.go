@@ -57,8 +57,12 @@ const (
 	Everywhere = ^Places(0)
 )
 
-// ReadsOnlyTables reports whether one statement is inert, and names no sequence or view.
-func (j *Judge) ReadsOnlyTables(sql string) bool { return j.Inert(sql) && j.Places(sql) != Everywhere }
+// KeepsToKeys reports whether one statement, if it changes no row, is sure to have read only tables, and only by what it
+// names. An insert may not, since another key's row can have its unique value.
+func (j *Judge) KeepsToKeys(sql string) bool {
+	found := j.read(sql)
+	return found.tame() && !found.has(writeKeyword|fillsDefaults) && found.places|j.unnamed != Everywhere
+}
 
 // Places returns all that one statement may read or write.
 func (j *Judge) Places(sql string) Places {
