@@ -46,6 +46,7 @@ bench: build
 lint: export GOLANGCI_LINT_CACHE = $(CURDIR)/bin/lint-cache
 lint:
 	go vet -tags stoppoints $(PACKAGES)
+	go vet -C internal/drivers -modfile=river.mod with_river.go
 	bin=$$(scripts/conda-install lint golangci-lint golangci-lint=2.12) && "$$bin/golangci-lint" run $(PACKAGES)
 	bin=$$(scripts/conda-install shellcheck shellcheck shellcheck) && "$$bin/shellcheck" scripts/* .ci/run
 	$$(scripts/python-bin) -m mypy --config-file internal/drivers/python/mypy.ini --cache-dir bin/mypy-cache internal/drivers/python

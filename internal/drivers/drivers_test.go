@@ -50,6 +50,7 @@ func programs(t *testing.T) map[string][]string {
 		"pgx":           {filepath.Join(built, "pgx")},
 		"psql":          {filepath.Join(bin, "psql"), "--no-psqlrc", "--file=psql/client.sql"},
 		"node-postgres": {node, filepath.Join(built, "client.js")},
+		"TypeORM":       {node, filepath.Join(built, "with_typeorm.js")},
 		"JDBC":          {filepath.Join(filepath.Dir(javac), "java"), "-cp", jdbc + ":" + built, "Client"},
 		"psycopg":       {python, "-B", "python/with_psycopg.py"},
 		"SQLAlchemy":    {python, "-B", "python/with_sqlalchemy.py"},
