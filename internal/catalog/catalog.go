@@ -45,6 +45,8 @@ type Catalog struct {
 	Roles   []Role `json:"roles"`
 	// RoleNames leaves out the roles that have always had one name.
 	RoleNames []RoleName `json:"role_names,omitempty"`
+	// Settings are in the order in which they prevail.
+	Settings []Setting `json:"settings,omitempty"`
 }
 
 // StoredCalls names the wrapped built-ins that stored expressions call, where routers don't read those.

@@ -19,6 +19,13 @@ type Role struct {
 	LoggedIn uint64 `json:"-"`
 }
 
+// Setting is what ALTER ROLE SET has stored, or with no Role, ALTER DATABASE SET. Its name is in lower case.
+type Setting struct {
+	Role  string `json:"role,omitempty"`
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
 // RoleName says that an existing role had a name from one version until before another.
 type RoleName struct {
 	Name  string `json:"name"`

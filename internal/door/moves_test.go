@@ -41,7 +41,7 @@ func TestSessionsMove(t *testing.T) {
 	require.Equal(t, "t", c.value("SELECT zoneproof.shard_of(1::bigint) <> zoneproof.shard_of(5::bigint)"))
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, *rig){
 		"a lost answer": testLostAnswers, "a late request": testLateRequests, "what a session holds": testWhatASessionHolds,
-		"what cannot move": testWhatCannotMove, "bulk": testBulk, "cancels": testCancels, "tickets": testTickets,
+		"what cannot move": testWhatCannotMove, "stored settings": testStoredSettings, "bulk": testBulk, "cancels": testCancels, "tickets": testTickets,
 		"a cancel ends TLS": testCancelEndsTLS,
 		"a lost commit":     testLostCommits, "its own locks": testOwnLocks, "a newer protocol": testNewerProtocol, "writes of a check": testWritesOfACheck,
 		"the first process ID": testFirstProcessID, "a lost commit across shards": testLostCommitAcrossShards, "a held cursor": testHeldCursor,
@@ -244,6 +244,22 @@ func testWhatASessionHolds(t *testing.T, r *rig) {
 		}
 	}
 	assert.IsIncreasing(t, drawn)
+}
+
+func testStoredSettings(t *testing.T, r *rig) {
+	earlier := r.connect(t, r.url)
+	earlier.ask("ALTER ROLE CURRENT_USER SET work_mem = '6MB'")
+	defer earlier.ask("ALTER ROLE CURRENT_USER RESET ALL")
+	later := r.connect(t, r.url)
+	later.ask("SET work_mem = '7MB'")
+	earlier.ask("ALTER ROLE CURRENT_USER SET work_mem = '8MB'")
+	usual := earlier.value("SELECT current_setting('work_mem')")
+	for range 2 {
+		r.move()
+		assert.Equal(t, "7MB", later.value("SELECT current_setting('work_mem')"))
+		assert.Equal(t, "<T> "+usual+" SHOW RESET <T> "+usual+" SHOW [I]", earlier.ask("SHOW work_mem; RESET work_mem; SHOW work_mem"))
+	}
+	assert.Equal(t, "RESET <T> 6MB SHOW [I]", later.ask("RESET work_mem; SHOW work_mem"), "each keeps those of its login")
 }
 
 func testWhatCannotMove(t *testing.T, r *rig) {

@@ -14,7 +14,7 @@ import (
 	"zoneproof/internal/terse"
 )
 
-// A cluster has no ALTER DATABASE SET, so it can't give sessions the settings that they began with on the source.
+// A load carries over neither a server's configuration nor what the source has stored for its database and its roles.
 
 var errOtherDefaults = errors.New("the source's sessions begin with settings that the cluster's lack, and so may store and answer otherwise")
 
@@ -100,7 +100,7 @@ func (l Load) compareDefaults(ctx context.Context, defaults []Default) error {
 	if lines.Len() == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w:%s\nGive them in the application's URL, as in ?options=-c%%20TimeZone%%3DAsia/Tokyo, and go on with --accept-settings", errOtherDefaults, &lines)
+	return fmt.Errorf("%w:%s\nGo on with --accept-settings. Then store them with ALTER DATABASE SET or ALTER ROLE SET, or give them in the application's URL", errOtherDefaults, &lines)
 }
 
 // String leaves out the value of a custom setting, which may be a secret.

@@ -11,6 +11,8 @@ import (
 
 const dumpSettings = `SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;
 	SET bytea_output = hex; SET client_encoding = 'UTF8'; SET statement_timeout = 0; SET lock_timeout = 0;
+	SET transaction_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0;
+	SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed'; SET quote_all_identifiers = off;
 	SET row_security = off; SET zoneproof.read_from = 'primary'; SET zoneproof.idle_lock_timeout = 0;`
 
 // declarationsSQL restores what withoutGuards takes from a function.
@@ -128,7 +130,7 @@ func (w *dumper) begin(ctx context.Context) error {
 	err = w.writeTo(ctx, &w.head, w.listBodies, w.listTables, w.listConstants, w.listSequences, w.listOwners,
 		w.createRoles, w.section("pre-data"), w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
-		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver)
+		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver, w.storeSettings)
 	}
 	if err == nil {
 		err = w.writeTo(ctx, &w.start, w.nameCollation)

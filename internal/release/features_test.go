@@ -41,7 +41,7 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.awaitWhole()
 	u.restartOnly("router:0", current)
 	u.reconnect(0)
-	u.requireRefused("SET ROLE clerk", "INSERT INTO jobs VALUES (2, 2)")
+	u.requireRefused(storeSetting, "SET ROLE clerk", "INSERT INTO jobs VALUES (2, 2)")
 
 	t.Log("new primaries, beside old routers")
 	u.restart("a", current)
@@ -51,7 +51,7 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.insist(wake + "PERFORM pg_notify('jobs', new.k::text); RETURN NULL; END $$")
 	u.reconnect(0)
 	u.insist("SET ROLE clerk; RESET ROLE")
-	u.requireRefused("LISTEN jobs")
+	u.requireRefused("LISTEN jobs", storeSetting)
 
 	t.Log("upgraded")
 	u.restart("b", current)
@@ -63,6 +63,8 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.insist("CREATE EXTENSION bloom; CREATE INDEX ON jobs USING bloom (payer)")
 	u.insist("SELECT zoneproof.global_index('jobs', 'payer', async => true)")
 	listener := u.requireJobHeard(2)
+	u.insist(storeSetting)
+	u.requireStoredSetting()
 
 	t.Log("rolled back")
 	u.restartOnly("router:1", previous)
@@ -82,14 +84,23 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.binary, u.dir = current, t.TempDir()
 	u.up("--restore", backups)
 	u.requireJobHeard(11)
+	u.requireStoredSetting()
 	require.NoError(t, os.WriteFile(dump, []byte(run(t, current, "dump", "--url", u.urls[0])+"\n"), 0o600))
 
 	t.Log("loaded")
-	u.insist("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+	u.insist("DROP SCHEMA public CASCADE; CREATE SCHEMA public; ALTER DATABASE zoneproof RESET ALL")
 	run(t, current, "load", "--url", u.urls[0], dump)
 	u.requireJobHeard(12)
+	u.requireStoredSetting()
 	u.insist("INSERT INTO halls VALUES (4); REFRESH MATERIALIZED VIEW open_halls")
 	require.Len(t, u.query("TABLE open_halls"), 4)
+}
+
+const storeSetting = "ALTER DATABASE zoneproof SET work_mem = '6MB'"
+
+func (c *cluster) requireStoredSetting() {
+	c.connect(0)
+	require.Equal(c.t, []string{"6MB"}, c.query("SHOW work_mem"))
 }
 
 // changelogsQuery finds the functions that may notify.

@@ -42,8 +42,9 @@ const forbidden = `
 	SET ROLE zoneproof_node
 	ALTER ROLE zoneproof_node PASSWORD 'known'
 	ALTER ROLE CURRENT_USER SUPERUSER
-	ALTER ROLE CURRENT_USER SET search_path = public, pg_catalog
-	ALTER DATABASE zoneproof SET default_transaction_read_only = on
+	ALTER ROLE zoneproof_node SET search_path = public, pg_catalog
+	ALTER ROLE CURRENT_USER SET session_replication_role = replica
+	ALTER DATABASE zoneproof SET event_triggers = off
 	ALTER DATABASE zoneproof CONNECTION LIMIT 0
 	GRANT pg_write_all_data TO CURRENT_USER
 	CREATE ROLE copier REPLICATION
@@ -55,6 +56,9 @@ const onlyFromARouter = `
 	TRUNCATE late
 	ALTER TABLE t SET UNLOGGED
 	ALTER ROLE CURRENT_USER PASSWORD 'changed'
+	ALTER ROLE CURRENT_USER SET search_path = public, pg_catalog
+	ALTER ROLE CURRENT_USER RESET ALL
+	ALTER DATABASE zoneproof SET default_transaction_read_only = on
 	INSERT INTO t SELECT generate_series(100, 120)
 	COMMIT`
 

@@ -40,3 +40,10 @@ func (f *Fleet) Unmigrated(revision int) bool {
 		return 0 < latest && latest < revision
 	})
 }
+
+// HasOldProcess reports whether there is an old router, or a seat whose release has only revisions before this one.
+func (f *Fleet) HasOldProcess(revision int) bool {
+	return f.HasOldRouter() || slices.ContainsFunc(f.joined(), func(s *shard) bool {
+		return slices.ContainsFunc(s.view.Load().statuses[:], func(status wire.Status) bool { return 0 < status.Revision && status.Revision < revision })
+	})
+}

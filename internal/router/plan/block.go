@@ -65,6 +65,9 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 		}
 	case *pg.ListenStmt, *pg.UnlistenStmt, *pg.NotifyStmt: // they would act on the backend
 		a.Refuse(errNotify)
+	case *pg.AlterRoleSetStmt, *pg.AlterDatabaseSetStmt:
+		a.Add(effect.Irregular)
+		a.Refuse(errStoringInCode)
 	case *pg.ConstraintsSetStmt:
 		a.Add(effect.SetsConstraints)
 	case *pg.VariableShowStmt:

@@ -35,10 +35,9 @@ var refusedStatements = []struct {
 	err   error
 }{
 	{terse.SetOf(`CreateTableAsStmt`), errTableFromQuery},
-	{terse.SetOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
+	{terse.SetOf(`AlterDatabaseRefreshCollStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
 		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},
 	{terse.SetOf(`RuleStmt`), sqlerr.Unsupported("a rule", "It could send rows to a table on another shard. Use a trigger.")},
-	{terse.SetOf(`AlterRoleSetStmt`), sqlerr.Unsupported("a role's default setting", "Use SET, or options in the connection's URL.")},
 	{
 		terse.SetOf(`AlterPublicationStmt AlterSubscriptionStmt CreatePublicationStmt CreateSubscriptionStmt DropSubscriptionStmt`),
 		sqlerr.Unsupported("logical replication", "Read the change stream."),
@@ -52,6 +51,9 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 		if refused.nodes[name] {
 			return nil, refused.err
 		}
+	}
+	if plan, err := planStoredSetting(stmt); plan != nil || err != nil {
+		return plan, err
 	}
 	if !definitions[name] && !maintenance[name] {
 		return nil, sqlerr.Unsupported("this kind of statement ("+name+")", "See docs/sql.md for the statements that work.")

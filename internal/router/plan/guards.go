@@ -22,11 +22,32 @@ var withoutOwn = map[string]string{
 	"pg_views":      "SELECT * FROM pg_catalog.pg_views WHERE schemaname OPERATOR(pg_catalog.<>) 'zoneproof'",
 }
 
+// standIns have the rows that a system relation would have on one PostgreSQL.
+var standIns = map[string]string{storedSettings: "SELECT * FROM zoneproof.db_role_settings()", columnStatistics: columnStatisticsSQL()}
+
+// columnStatisticsSQL is for shard 0, whose sample of a sharded table can stand for the whole only in averages over rows.
+func columnStatisticsSQL() string {
+	columns := []string{"schemaname, tablename, attname, inherited, null_frac, avg_width"}
+	for name := range strings.FieldsSeq(`n_distinct most_common_vals most_common_freqs histogram_bounds correlation most_common_elems
+		most_common_elem_freqs elem_count_histogram range_length_histogram range_empty_frac range_bounds_histogram`) {
+		columns = append(columns, "CASE WHEN zoneproof.require_whole_sample(schemaname, tablename) THEN "+name+" END AS "+name)
+	}
+	return "SELECT " + strings.Join(columns, ", ") + " FROM pg_catalog.pg_stats"
+}
+
+// noteStandIn has a query of withoutOwn or standIns written in the relation's place.
+func (u *statisticsUses) noteStandIn(v *pg.RangeVar) {
+	u.noteGathered(gatheredUse{at: int(v.GetLocation()), name: v.GetRelname(), source: nothing, aliased: v.GetAlias() != nil})
+}
+
 const psqlsChecks = "SELECT r.conname, pg_catalog.pg_get_constraintdef(r.oid, true)"
 
 // hideOwn takes a system relation. A statement that asks for something of zoneproof's by name gets it.
 func (u *statisticsUses) hideOwn(v *pg.RangeVar) {
 	name, sql := v.GetRelname(), u.Text.SQL
+	if name == storedSettings {
+		u.showStoredSettings(v)
+	}
 	seesAll := name == "pg_namespace" || name == "pg_constraint" && (strings.HasPrefix(sql, psqlsChecks) || strings.Contains(sql, "pg_catalog.pg_constraint."))
 	if withoutOwn[name] == "" || v.GetSchemaname() == ast.SystemSchema && seesAll || !u.InStatement() || u.needsRealTable(v) {
 		return
@@ -36,7 +57,7 @@ func (u *statisticsUses) hideOwn(v *pg.RangeVar) {
 	if strings.Contains(sql, ast.OwnSchema) || name == "pg_namespace" && !strings.Contains(sql, "information_schema") {
 		return
 	}
-	u.noteGathered(gatheredUse{at: int(v.GetLocation()), name: name, source: nothing, aliased: v.GetAlias() != nil})
+	u.noteStandIn(v)
 }
 
 // needsRealTable reports whether a statement may use a catalog's system column, or group by its primary key. A subquery has neither.

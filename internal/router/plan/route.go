@@ -111,6 +111,8 @@ type placement struct {
 	fromQuery *FromQuery
 	// reindexes is for ReindexesConcurrently.
 	reindexes bool
+	// settingsChange is for ChangesStoredSettings.
+	settingsChange SettingsChange
 	// revives is for Revives, and needsIndex for BeyondFirstShard.
 	revives    string
 	needsIndex bool

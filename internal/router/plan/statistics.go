@@ -40,11 +40,14 @@ const (
 	ResetStatements Source = "reset statements"
 	Sizes           Source = "sizes"
 	estimates       Source = "pg_class"
-	// nothing is for the catalogs of withoutOwn.
+	// nothing is for the relations of withoutOwn and standIns.
 	nothing Source = "nothing"
 )
 
-const sequencesView, pidFunction = "pg_sequences", "pg_backend_pid"
+const sequencesView, pidFunction, columnStatistics = "pg_sequences", "pg_backend_pid", "pg_stats"
+
+// firstWithColumnStatistics is the first revision of the shards' SQL that has a stand-in for pg_stats.
+const firstWithColumnStatistics = 6
 
 var gatheredFunctions = map[string]Source{
 	pidFunction: OwnPID, "pg_cancel_backend": Signals, "pg_terminate_backend": Signals, "pg_blocking_pids": Blockers,
@@ -127,6 +130,9 @@ func (u *statisticsUses) noteStatisticsView(v *pg.RangeVar) bool {
 		return false
 	case gathered:
 		u.noteGathered(gatheredUse{at: int(v.GetLocation()), name: name, source: view.source, aliased: v.GetAlias() != nil})
+	case name == columnStatistics && u.InStatement() && !u.PerShard && u.Names.Revision >= firstWithColumnStatistics:
+		u.noteStandIn(v)
+		u.Add(effect.NeedsHome)
 	case describesOneShard(name):
 		u.Ungathered = name
 	default:
@@ -327,7 +333,7 @@ func (use gatheredUse) rewrite(words lexer.Phrase, first int, literal string) (l
 		return lexer.Span{Start: words.Tokens[first].Start, End: words.Tokens[last+1].End},
 			ast.OwnSchema + "." + use.name + "(" + literal + terse.Choose(words.Word(last+2) == ")", "", ", ")
 	}
-	query := withoutOwn[use.name]
+	query := withoutOwn[use.name] + standIns[use.name]
 	if use.source != nothing {
 		query = fmt.Sprintf(gatheredViews[use.name].query, literal)
 	}

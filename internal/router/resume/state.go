@@ -108,6 +108,7 @@ func (s *State) Cost() protocol.Cost {
 const (
 	KeptStatement = 'p' // and its name
 	KeptSettings  = 's'
+	KeptStored    = 'r' // The value has the stored settings that the session got at its login.
 	KeptToken     = 't'
 	KeptSight     = 'v' // and the shard
 	KeptEvictions = 'e' // The value has the claims of earlier routers that may still hold locks.

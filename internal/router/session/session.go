@@ -23,7 +23,6 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
-	"zoneproof/internal/wire"
 )
 
 const planCacheBytes = 64 << 20
@@ -82,7 +81,7 @@ type execution interface {
 
 // transactions is a [txn.Coordinator].
 type transactions interface {
-	Start(startup []wire.Setting, adminOnly bool) error
+	Start(txn.Login) error
 	Flush() error
 	Commit() error
 	Ending() bool
@@ -134,12 +133,12 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s.exec, s.co, s.settings = exec, co, &s.Config
 	s.carry(client, co, exec)
 	s.listHot(client, co, exec)
-	s.serve(client.Settings, client.AdminOnly)
+	s.serve(txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.Lane != nil && client.Lane.TakesOver()})
 }
 
-func (s *session) serve(startup []wire.Setting, adminOnly bool) {
+func (s *session) serve(login txn.Login) {
 	defer s.disarm()
-	if !s.greet(startup, adminOnly) {
+	if !s.greet(login) {
 		return
 	}
 	for s.serveRounds() {
@@ -148,10 +147,10 @@ func (s *session) serve(startup []wire.Setting, adminOnly bool) {
 }
 
 // greet applies the client's startup settings, and ends the start of the connection.
-func (s *session) greet(startup []wire.Setting, adminOnly bool) bool {
+func (s *session) greet(login txn.Login) bool {
 	s.takeRound()
 	defer s.dropRound()
-	taken, err := false, s.co.Start(startup, adminOnly)
+	taken, err := false, s.co.Start(login)
 	if err == nil {
 		taken, err = s.carried.greet()
 	}

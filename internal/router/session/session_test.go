@@ -15,7 +15,6 @@ import (
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/router/txn/txntest"
-	"zoneproof/internal/wire"
 )
 
 // fakeClient has sent all its messages, and then hangs up.
@@ -50,7 +49,7 @@ type fakeBackend struct {
 
 func (b *fakeBackend) Use(*execute.Scratch)                   {}
 func (b *fakeBackend) ForgetUnnamed()                         {}
-func (b *fakeBackend) Start([]wire.Setting, bool) error       { return nil }
+func (b *fakeBackend) Start(txn.Login) error       { return nil }
 func (b *fakeBackend) Flush() error                           { return nil }
 func (b *fakeBackend) Ending() bool                           { return b.ending }
 func (b *fakeBackend) Report()                                {}
@@ -112,7 +111,7 @@ func TestRounds(t *testing.T) {
 			}
 			backend := &fakeBackend{State: txn.NewState(t.Context(), txntest.NewView(1), catalog.Role{}, nil), failures: c.failures}
 			s := &session{State: backend.State, client: client, planner: plan.New(1 << 20), exec: backend, co: backend, settings: backend}
-			s.serve(nil, false)
+			s.serve(txn.Login{})
 			require.Equal(t, c.ran, strings.Join(backend.log, ", "))
 			require.Equal(t, "Z:I "+c.output, txntest.Brief(client.Written))
 		})

@@ -200,6 +200,10 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 				"SELECT count(*) FROM t, pg_stat_activity"} {
 				assert.Equal(t, "0A000", owner.code(sql), sql)
 			}
+			owner.must("CREATE TABLE sampled AS SELECT g % 3 AS n FROM generate_series(1, 90) g; ANALYZE sampled")
+			assert.Equal(t, "3 {0,1,2}", owner.must("SELECT n_distinct, most_common_vals FROM pg_stats WHERE tablename = 'sampled'"))
+			assert.Equal(t, "0", owner.must("SELECT s.null_frac FROM pg_catalog.pg_stats s WHERE tablename = 't' AND attname = 'k'"))
+			assert.Equal(t, "0A000", owner.code("SELECT n_distinct FROM pg_stats WHERE tablename = 't'"))
 			assert.Equal(t, "0 k; 1 k", owner.must("SELECT shards, attname FROM zoneproof.shards(), pg_stats WHERE tablename = 't' AND attname = 'k'"))
 		},
 	}) {

@@ -58,6 +58,11 @@ func (c *Carried) hear(shard int, reply *wire.Reply) {
 // Keeps adds to a list what has changed since the last call.
 func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 	co, k := c.co, &c.kept
+	if first := k.settings == (guc.Lasting{}); first {
+		if stored := co.Config.EncodeStored(); stored != nil {
+			keeps = append(keeps, protocol.Keep{Key: []byte{resume.KeptStored}, Value: stored})
+		}
+	}
 	if settings := co.Config.Lasting(false); settings != k.settings {
 		k.settings, keeps = settings, append(keeps, protocol.Keep{Key: []byte{resume.KeptSettings}, Value: settings.Encode(&co.Config)})
 	}
@@ -98,6 +103,8 @@ func (c *Carried) Adopt(kind byte, name, value []byte) error {
 	switch n, size := binary.Uvarint(value); kind {
 	case resume.KeptSettings:
 		return co.Config.Adopt(value)
+	case resume.KeptStored:
+		return co.Config.AdoptStored(value)
 	case resume.KeptToken:
 		return co.token.Adopt(string(value))
 	case resume.KeptSight:

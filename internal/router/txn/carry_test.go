@@ -56,7 +56,7 @@ func behindFakeDoor(t *testing.T, d *fakeDoor) (*Coordinator, *Carried) {
 	state.Use(new(Work), new(txntest.Client))
 	co := NewShared(d).NewCoordinator(state, noPortals{}, netip.Addr{})
 	t.Cleanup(state.Interrupt.Unwatch)
-	require.NoError(t, co.Start(nil, true))
+	require.NoError(t, co.Start(Login{AdminOnly: true}))
 	return co, co.Carry(d)
 }
 

@@ -38,7 +38,7 @@ func onOutgrownCluster(t *testing.T) (*Coordinator, outgrown) {
 	state.Use(new(Work), new(txntest.Client))
 	t.Cleanup(state.Interrupt.Unwatch)
 	co := NewShared(c).NewCoordinator(state, noPortals{}, netip.Addr{})
-	require.NoError(t, co.Start(nil, true))
+	require.NoError(t, co.Start(Login{AdminOnly: true}))
 	return co, c
 }
 

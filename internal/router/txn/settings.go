@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
@@ -9,15 +10,51 @@ import (
 // Settings are those in force.
 func (s *State) Settings() *setting.Values { return s.Config.Current() }
 
-// Start applies the settings of the startup message.
-func (co *Coordinator) Start(startup []wire.Setting, adminOnly bool) error {
-	for _, given := range startup {
+// Login is how a session begins.
+type Login struct {
+	// Settings are those of the startup message.
+	Settings []wire.Setting
+	// An AdminOnly session gets no stored settings, and one that is TakenOver has brought those of its first login.
+	AdminOnly, TakenOver bool
+}
+
+// Start applies a login's settings.
+func (co *Coordinator) Start(login Login) error {
+	var stored []wire.Setting
+	if !login.AdminOnly && !login.TakenOver {
+		stored = co.storedSettings()
+	}
+	for _, given := range login.Settings {
 		if given.Name == "application_name" {
 			co.application = given.Value
 		}
 	}
 	// A client may connect while no shard can be asked, if only to see the status.
-	return co.Config.Start(startup, !adminOnly && co.fleet.Shard(co.AvailableShard(0)).Admitting)
+	return co.Config.Start(login.Settings, stored, !login.AdminOnly && co.fleet.Shard(co.AvailableShard(0)).Admitting)
+}
+
+// storedSettings lists those of the role and of the database, in the order in which they prevail.
+func (s *State) storedSettings() (stored []wire.Setting) {
+	known := s.View.Catalog()
+	for _, given := range known.Settings {
+		if given.Role == "" || given.Role == known.NameOf(s.role) {
+			stored = append(stored, wire.Setting{Name: given.Name, Value: given.Value})
+		}
+	}
+	return stored
+}
+
+// firstStoringSettings is the first revision of the shards' SQL that stores any.
+const firstStoringSettings = 6
+
+var errCannotStoreSettings = pgmsg.Unsupported("ALTER ROLE SET and ALTER DATABASE SET are not supported until every router and node has been upgraded", "Finish the upgrade.")
+
+// MayStoreSettings fails beside release 0.3.1, whose nodes leave them out of the catalog, and whose routers apply none.
+func (s *State) MayStoreSettings() error {
+	if s.Catalog().Revision < firstStoringSettings || s.View.HasOldProcess(firstStoringSettings) {
+		return errCannotStoreSettings
+	}
+	return nil
 }
 
 // ReadBack makes the session's own what the last statement has done to settings on one shard.

@@ -12,9 +12,9 @@ import (
 func TestDefaultModesCountWhenNoShardCanSpellThem(t *testing.T) {
 	co, _ := onFakeCluster(t)
 	const adminOnly = true // which asks no shard, as when none has a primary
-	require.NoError(t, co.Start([]wire.Setting{
+	require.NoError(t, co.Start(Login{AdminOnly: adminOnly, Settings: []wire.Setting{
 		{Name: "default_transaction_isolation", Value: "SERIALIZABLE"}, {Name: "default_transaction_read_only", Value: "True"},
-	}, adminOnly))
+	}}))
 	require.Equal(t, plan.Modes{Isolation: serializable, ReadOnly: "on", Deferrable: "off"}, co.modes())
-	require.Error(t, co.Start([]wire.Setting{{Name: "default_transaction_isolation", Value: "snapshot"}}, adminOnly))
+	require.Error(t, co.Start(Login{AdminOnly: adminOnly, Settings: []wire.Setting{{Name: "default_transaction_isolation", Value: "snapshot"}}}))
 }

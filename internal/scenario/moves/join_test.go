@@ -46,6 +46,7 @@ func TestAShardJoins(t *testing.T) {
 	s.exec(sale)
 	s.exec(venues)
 	s.exec("%s", script)
+	s.exec("ALTER ROLE CURRENT_USER SET work_mem = '5MB'; ALTER DATABASE zoneproof SET temp_buffers = '9MB'")
 	s.finish(s.start("isolate('orders', %s, 1, %s)", s.keysOn(0)[0], patient))
 
 	t.Log("a shard that is only listed concerns no client")
@@ -91,7 +92,7 @@ func TestAShardJoins(t *testing.T) {
 		"SELECT array_agg(f ORDER BY f) FROM pg_description, concat(pg_describe_object(classoid, objoid, objsubid), description) AS f WHERE objoid >= 16384",
 		"SELECT array_agg(f ORDER BY f) FROM pg_shdepend, concat(pg_describe_object(classid, objid, objsubid), deptype, refobjid::regrole) AS f",
 		"SELECT array_agg(f ORDER BY f) FROM pg_auth_members, concat(roleid::regrole, member::regrole, grantor::regrole, admin_option, set_option) AS f",
-		"SELECT array_agg(f ORDER BY f) FROM pg_db_role_setting, concat(setrole::regrole, setconfig) AS f WHERE setrole <> 10",
+		"SELECT array_agg(f ORDER BY f) FROM zoneproof.db_role_settings(), concat(setrole::regrole, setdatabase = 0, setconfig) AS f WHERE setrole <> 10",
 		"SELECT array_agg(f ORDER BY f) FROM pg_trigger, pg_get_triggerdef(oid) AS f WHERE NOT tgisinternal",
 	} {
 		s.requireEverywhere(3, sql)

@@ -198,6 +198,10 @@ BEGIN
         'wraps_clock', true,
         'defers_keys', EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND condeferrable),
         'shadows', (SELECT json_agg(json_build_object('schema', nspname, 'name', name) ORDER BY nspname, name) FROM zoneproof.shadows),
+        'settings', (
+            SELECT json_agg(json_build_object('role', rolname, 'name', lower(split_part(given, '=', 1)), 'value', substr(given, strpos(given, '=') + 1))
+                ORDER BY rolname, in_database DESC, place)
+            FROM zoneproof.stored_settings LEFT JOIN pg_authid ON oid = role, unnest(config) WITH ORDINALITY AS listed (given, place)),
         'role_names', (
             SELECT json_agg(json_build_object('name', name, 'since', since, 'until', until, 'now', rolname) ORDER BY name, since, until, rolname)
             FROM zoneproof.role_names JOIN pg_authid ON oid = role WHERE since > 0 OR until IS NOT NULL),

@@ -72,8 +72,7 @@ REVOKE EXECUTE ON FUNCTION zoneproof.note_added_columns FROM PUBLIC;
 -- Routers authenticate clients and nodes pool backends, so PostgreSQL could not
 -- honour these.
 CREATE OR REPLACE VIEW zoneproof.role_violations (message, hint) AS
-SELECT 'ALTER ROLE SET and ALTER DATABASE SET are not supported',
-    'Use SET, or the options of the connection URL.'
+SELECT 'ALTER ROLE SET and ALTER DATABASE SET are not supported here', 'Send each as a statement of its own.'
 FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
 UNION ALL
 SELECT 'CONNECTION LIMIT is not supported', 'Limit the application''s pool instead.'

@@ -27,6 +27,7 @@ BEGIN
         PERFORM zoneproof.touch_everything() WHERE zoneproof.has_touched_everything(); -- as a migration or a superuser has left it
     END IF;
     PERFORM zoneproof.unwrap_checks(), zoneproof.allow_doubted_reads(after_ddl => false);
+    PERFORM zoneproof.lend_settings() WHERE zoneproof.is_storing_settings();
     UPDATE zoneproof.ddl SET permitted = true, named = false, statement = statement + 1;
 END $$;
 
@@ -35,9 +36,11 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quot
 SET event_triggers = off SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
     latest zoneproof.ddl;
-    roles_now constant bytea := zoneproof.roles_digest();
+    roles_now bytea;
 BEGIN
     PERFORM zoneproof.require_node(secret);
+    PERFORM zoneproof.recall_settings() WHERE zoneproof.is_storing_settings();
+    roles_now := zoneproof.roles_digest();
     SELECT * INTO latest FROM zoneproof.ddl;
     PERFORM zoneproof.touch_locked(again => NOT latest.named), zoneproof.touch_unnamed();
     IF NOT latest.named THEN -- REASSIGN OWNED locks no function or type
@@ -52,6 +55,7 @@ BEGIN
     END IF;
     IF roles_now IS DISTINCT FROM latest.roles THEN
         PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
+        DELETE FROM zoneproof.stored_settings WHERE role <> 0 AND role NOT IN (SELECT oid FROM pg_authid);
         PERFORM zoneproof.record_role_names(latest.version), zoneproof.relist('', '{""}');
     END IF;
     IF zoneproof.has_touched('pg_proc') THEN

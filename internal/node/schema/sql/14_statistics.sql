@@ -119,3 +119,15 @@ BEGIN ATOMIC
     SELECT r.* FROM pg_sequences v JOIN pg_namespace n ON n.nspname = v.schemaname JOIN pg_class c ON (c.relnamespace, c.relname) = (n.oid, v.sequencename),
     jsonb_populate_record(v, jsonb_strip_nulls(jsonb_build_object('last_value', zoneproof.furthest_value(gathered, c.oid)))) AS r;
 END;
+
+-- Routers put this test before each column of pg_stats for which one shard's sample can't stand.
+CREATE OR REPLACE FUNCTION zoneproof.require_whole_sample(schema name, relation name) RETURNS boolean
+LANGUAGE plpgsql STABLE COST 10000 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.refuse(format('pg_stats would describe the values of %I.%I on one shard alone', schema, relation),
+        'Name the tables that you mean, or ask each shard, by adding zoneproof.shards() to FROM.')
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN pg_index ON indexrelid = c.oid
+        JOIN zoneproof.placements ON relid = coalesce(indrelid, c.oid)
+    WHERE nspname = schema AND relname = relation AND key IS NOT NULL AND zoneproof.shard_count() > 1;
+    RETURN true;
+END $$;

@@ -37,7 +37,9 @@ BEGIN
         FROM (SELECT DISTINCT ON (oid) * FROM granted WHERE oid >= 16384 ORDER BY oid, depth) AS each),
         (SELECT string_agg(format('INSERT INTO pg_db_role_setting SELECT %s, %L::regrole, %L FROM pg_database WHERE datname = current_database();',
             CASE setdatabase WHEN 0 THEN '0' ELSE 'oid' END, setrole::regrole, setconfig), '')
-        FROM pg_db_role_setting WHERE setrole <> CURRENT_USER::regrole));
+        FROM pg_db_role_setting WHERE setrole <> CURRENT_USER::regrole),
+        (SELECT string_agg(format('INSERT INTO zoneproof.stored_settings VALUES (%L::regrole, %L, %L);', role::regrole, in_database, config), '')
+        FROM zoneproof.stored_settings));
 END $$;
 
 -- The previous release calls this in its place. After a rollback, that founds the new shard with its own revision, so the script first migrates it.

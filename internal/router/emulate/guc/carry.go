@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
@@ -41,13 +40,23 @@ func (l Lasting) Encode(of *Session) (encoded []byte) {
 	for _, own := range []string{setting.ReadFrom, setting.IdleLockTimeout} {
 		texts = append(texts, own, l.values.ShowOwn(own))
 	}
-	for _, given := range l.values.List {
-		texts = append(texts, given.Name, given.Value)
-	}
 	for _, text := range texts {
-		encoded = append(append(encoded, text...), 0)
+		encoded = appendText(encoded, text)
+	}
+	return appendSettings(encoded, l.values.List)
+}
+
+func appendText(encoded []byte, text string) []byte { return append(append(encoded, text...), 0) }
+
+func appendSettings(encoded []byte, list []wire.Setting) []byte {
+	for _, given := range list {
+		encoded = appendText(appendText(encoded, given.Name), given.Value)
 	}
 	return encoded
+}
+
+func readSetting(f *pgmsg.Fields) wire.Setting {
+	return wire.Setting{Name: strings.ToLower(string(f.Text())), Value: string(f.Text())}
 }
 
 // Adopt gives a session that has just started the settings that it had on another router. Each is checked as a client's is.
@@ -60,17 +69,10 @@ func (st *Session) Adopt(encoded []byte) error {
 	}
 	st.session = setting.Defaults
 	for st.End(true); len(f.Rest) > 0; {
-		if err := st.adoptOne(wire.Setting{Name: string(f.Text()), Value: string(f.Text())}); err != nil {
+		given := readSetting(&f)
+		if err := st.startGiven(given, !slices.Contains(st.startup.List, given)); err != nil {
 			return err
 		}
 	}
 	return f.End()
-}
-
-func (st *Session) adoptOne(given wire.Setting) error {
-	given.Name = strings.ToLower(given.Name)
-	if err := plan.CheckSetting(given.Name, given.Value); err != nil {
-		return err
-	}
-	return st.startSetting(given.Name, given.Value, !slices.Contains(st.startup.List, given))
 }

@@ -73,6 +73,8 @@ type Session struct {
 	reported reportState
 	// startup is what RESET returns to.
 	startup *setting.Values
+	// stored are those of its values that are the role's or the database's.
+	stored []wire.Setting
 	// committed is how the transaction began, and session how it would end if
 	// it committed now. Current includes SET LOCAL.
 	committed, session, current *setting.Values
@@ -136,21 +138,19 @@ type spellingKey struct {
 	beside string
 }
 
-// Start applies the settings of the startup message. CanAsk says that a shard can check them.
-func (st *Session) Start(startup []wire.Setting, canAsk bool) error {
+// Start applies the settings of the startup message, and the stored ones. CanAsk says that a shard can check them.
+func (st *Session) Start(startup, stored []wire.Setting, canAsk bool) error {
 	if canAsk {
 		st.learnDefaults()
 	}
 	for _, given := range startup {
-		if err := plan.CheckSetting(given.Name, given.Value); err != nil {
-			return err
-		}
-		if err := st.startSetting(given.Name, given.Value, canAsk); err != nil {
+		if err := st.startGiven(given, canAsk); err != nil {
 			return err
 		}
 	}
+	err := st.applyStored(stored, canAsk)
 	st.startup = st.committed
-	return nil
+	return err
 }
 
 func (st *Session) startSetting(name, value string, canAsk bool) (err error) {

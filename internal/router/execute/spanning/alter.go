@@ -33,7 +33,7 @@ func altering(s *executor.Env, a *plan.Alteration, statement func() error) error
 		return err
 	}
 	altered, _ := json.Marshal(map[string]any{"Table": table, "Columns": columns}) // strings always encode
-	return withSetting(s, alteredSetting, string(altered), statement)
+	return s.WithSetting(alteredSetting, string(altered), statement)
 }
 
 // requireNonePending fails, as PostgreSQL does, if writes to any of the tables await their checks.

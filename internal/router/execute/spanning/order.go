@@ -1,7 +1,6 @@
 package spanning
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
@@ -31,18 +29,7 @@ func tellingMends(s *executor.Env, p *plan.Plan, statement func() error) error {
 	if !passes && !inTurn(p) {
 		return statement()
 	}
-	return withSetting(s, mendsSetting, "on", statement)
-}
-
-func withSetting(s *executor.Env, name, value string, statement func() error) error {
-	err := s.Co.Obligations().Set(name, value)
-	if err == nil {
-		err = statement()
-	}
-	if err != nil && !txn.IsStale(err) {
-		return err
-	}
-	return cmp.Or(s.Co.Obligations().Set(name, ""), err)
+	return s.WithSetting(mendsSetting, "on", statement)
 }
 
 func inTurn(p *plan.Plan) bool { return p.Has(effect.Obliges) && p.Has(effect.KeysInTurn) }

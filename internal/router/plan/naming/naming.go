@@ -27,6 +27,10 @@ type Index struct {
 	TimeTypes TimeTypes
 	// WrapsClock is the catalog's.
 	WrapsClock bool
+	// StoresSettings says that the catalog has Settings.
+	StoresSettings bool
+	// Revision is the catalog's.
+	Revision int
 	// NamesStart says that stored code may call statement_timestamp.
 	NamesStart bool
 	// NumbersSharded is set if some sequence feeds a sharded table, and NumbersKeys if one feeds its key.
@@ -42,6 +46,7 @@ func NewIndex(id uint64, source *catalog.Catalog) *Index {
 		return x
 	}
 	x.Version, x.NamesStart = source.Version, storesStart(source)
+	x.StoresSettings, x.Revision = len(source.Settings) > 0, source.Revision
 	for i := range source.Relations {
 		r := &source.Relations[i]
 		x.Relations[ast.Name{Schema: r.Schema, Name: r.Name}] = r

@@ -1,0 +1,48 @@
+package move
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/sql/lexer"
+	"zoneproof/internal/terse"
+)
+
+// storedSettingsSQL gives the role or nothing, whether it is the owner, whether the setting is for this database, its name, its value and the database.
+// Those that prevail come last.
+const storedSettingsSQL = `
+	SELECT rolname, r.oid = datdba, setdatabase <> 0, split_part(given, '=', 1), substr(given, strpos(given, '=') + 1), datname
+	FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) WITH ORDINALITY AS listed (given, place), pg_database d
+	WHERE datname = current_database() AND setdatabase IN (0, d.oid) AND rolsuper IS NOT true ORDER BY rolname, setdatabase, place`
+
+// listsOfNames are the settings whose items SET takes one by one.
+var listsOfNames = terse.SetOf("search_path temp_tablespaces local_preload_libraries")
+
+// storeSettings comes last, since the loader's later sessions get them. On one PostgreSQL they all keep to the database that is being filled.
+func (w *dumper) storeSettings(ctx context.Context) error {
+	rows, err := w.rows(ctx, storedSettingsSQL)
+	var elsewhere []string
+	for _, row := range rows {
+		role, isOwner, inDatabase, name, value, database := row[0], row[1] == "t", row[2] == "t", row[3], row[4], pgsql.Identifier(row[5])
+		if role != "" && w.NoRoles {
+			continue
+		}
+		items := []string{value}
+		if names := lexer.SplitNames(value); listsOfNames[name] && len(names) > 0 {
+			items = names
+		}
+		set, who := " SET "+pgsql.Identifier(name)+" TO "+listed(items, pgsql.Literal), "ALTER "
+		if role != "" {
+			who += "ROLE " + terse.Choose(isOwner, "CURRENT_USER", pgsql.Identifier(role))
+		}
+		where := terse.Choose(role == "", "DATABASE ", " IN DATABASE ")
+		w.write(forClusters(who + terse.Choose(inDatabase, where+database, "") + set + ";"))
+		elsewhere = append(elsewhere, fmt.Sprintf("EXECUTE %s || pg_catalog.quote_ident(pg_catalog.current_database()) || %s;", pgsql.Literal(who+where), pgsql.Literal(set)))
+	}
+	if elsewhere != nil {
+		w.write("DO " + pgsql.Literal("BEGIN IF pg_catalog.to_regclass('zoneproof.ddl') IS NULL THEN\n"+strings.Join(elsewhere, "\n")+"\nEND IF; END") + ";")
+	}
+	return err
+}

@@ -1,0 +1,42 @@
+package move_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/move"
+)
+
+func TestADumpKeepsStoredSettings(t *testing.T) {
+	t.Parallel()
+	url := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady().URL(0)
+	psql(t, url, `CREATE ROLE analyst; CREATE TABLE sales (at timestamptz); INSERT INTO sales VALUES ('2020-02-03 04:05Z');
+		ALTER ROLE analyst SET search_path = "it's, odd", '$user'; ALTER ROLE analyst SET work_mem = '2MB';
+		ALTER ROLE analyst IN DATABASE zoneproof SET work_mem = '3MB'; ALTER ROLE CURRENT_USER SET DateStyle = German, YMD;
+		ALTER DATABASE zoneproof SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE zoneproof SET default_transaction_isolation = serializable;
+		ALTER DATABASE zoneproof SET default_transaction_read_only = on`)
+	const listing = "SELECT setrole::regrole::text, setdatabase = 0, setconfig FROM pg_db_role_setting WHERE setrole <> 10 ORDER BY 1, 2"
+	stored := psql(t, url, listing)
+	require.Len(t, sortedLines(stored), 4)
+	var script strings.Builder
+	require.NoError(t, move.Dump{URL: url, Progress: io.Discard}.Run(t.Context(), &script))
+	require.Contains(t, run(t, "", "pg_dump", "--create", "--schema-only", url), `ALTER DATABASE zoneproof SET "TimeZone" TO 'Asia/Tokyo';`)
+
+	const sale = "03.02.2020 13:05:00 JST\n"
+	plain := single(t, script.String())
+	require.Equal(t, sale, psql(t, plain, "TABLE sales"))
+	require.Equal(t, `{"search_path=\"it's, odd\", \"$user\"",work_mem=3MB}`+"\n",
+		psql(t, plain, "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 'analyst'::regrole"))
+
+	psql(t, url, `SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';
+		DROP TABLE sales; DROP ROLE analyst; ALTER ROLE CURRENT_USER RESET ALL; ALTER DATABASE zoneproof RESET ALL`)
+	require.Empty(t, psql(t, url, listing))
+	require.NoError(t, move.Load{URL: url, Dump: strings.NewReader(script.String()), Progress: io.Discard}.Run(t.Context()))
+	require.Equal(t, stored, psql(t, url, listing))
+	require.Equal(t, sale, psql(t, url, "TABLE sales"))
+}

@@ -1,0 +1,34 @@
+-- What ALTER ROLE SET and ALTER DATABASE SET store must not stay in pg_db_role_setting. PostgreSQL would give it to each new backend, the node's
+-- own included, while routers take all backends to have the same defaults. So the rows are there only while such a statement runs.
+-- Routers find them in the catalog, and apply them at each login (journal/decisions/stored-settings.md).
+
+-- Routers write this in the place of pg_db_role_setting. It is no view, since pg_dump forbids itself those.
+CREATE OR REPLACE FUNCTION zoneproof.db_role_settings() RETURNS SETOF pg_db_role_setting STABLE SECURITY DEFINER
+BEGIN ATOMIC
+    TABLE pg_db_role_setting UNION ALL
+    SELECT CASE WHEN in_database THEN oid ELSE 0::oid END, role, config COLLATE "C" FROM zoneproof.stored_settings, pg_database WHERE datname = current_database();
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.is_storing_settings() RETURNS boolean STABLE
+RETURN coalesce(zoneproof.own_current_setting('zoneproof.stores_settings', true) = 'on', false);
+
+CREATE OR REPLACE FUNCTION zoneproof.lend_settings() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    WITH lent AS (DELETE FROM zoneproof.stored_settings RETURNING *)
+    INSERT INTO pg_db_role_setting SELECT CASE WHEN in_database THEN oid ELSE 0 END, role, config FROM lent, pg_database WHERE datname = current_database();
+END $$;
+
+-- It leaves those of another database to role_violations.
+CREATE OR REPLACE FUNCTION zoneproof.recall_settings() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    WITH recalled AS (
+        DELETE FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
+            AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        RETURNING *)
+    INSERT INTO zoneproof.stored_settings SELECT setrole, setdatabase <> 0, setconfig FROM recalled;
+    PERFORM zoneproof.relist('', '{""}');
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.lend_settings, zoneproof.recall_settings FROM PUBLIC;

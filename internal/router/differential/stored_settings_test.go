@@ -1,0 +1,83 @@
+package differential
+
+import "testing"
+
+func TestStoredSettings(t *testing.T) {
+	t.Parallel()
+	s := startServers(t, 2)
+	owner := s.twins(t, "public")
+	keys := keysApart(owner.cluster)
+	owner.create(`CREATE ROLE analyst LOGIN PASSWORD 'secret'; CREATE ROLE guest LOGIN PASSWORD 'secret'; CREATE ROLE clerk; GRANT clerk TO guest, CURRENT_USER;
+		CREATE SCHEMA "Old shop"; GRANT USAGE ON SCHEMA "Old shop" TO PUBLIC;
+		CREATE TABLE sales (k int, at timestamptz); CREATE TABLE "Old shop".sales (k int, at timestamptz); GRANT ALL ON sales, "Old shop".sales TO PUBLIC;
+		INSERT INTO "Old shop".sales SELECT g, '2020-02-03 04:05Z' FROM generate_series(1, 8) g;
+		CREATE TEXT SEARCH CONFIGURATION passing (COPY = english)`, "sales", `"Old shop".sales`)
+	logIn := func(role, options string) twins {
+		return twins{connect(t, loggedInAs(t, s.URL(0), role)+options), connect(t, loggedInAs(t, s.stockURL, role)+options)}
+	}
+	inDatabase := func(sql string) { // whose name differs
+		for _, side := range []client{owner.cluster, owner.stock} {
+			side.must(side.must("SELECT format($$" + sql + "$$, current_database())")[0][0])
+		}
+	}
+	probes := lines(keys.Replace(`
+		SELECT current_user, current_setting('work_mem'), current_setting('statement_timeout'), current_setting('default_text_search_config')
+		SELECT k, at FROM sales WHERE k = KB
+		SELECT count(*), max(at)::text FROM sales
+		UPDATE sales SET at = at WHERE k = KB
+		SET TimeZone = 'America/Lima'; SET work_mem = '77MB'
+		RESET TimeZone
+		SHOW TimeZone
+		DISCARD ALL
+		SHOW work_mem`))
+	listings := lines(`
+		SELECT rolname, rolconfig FROM pg_roles WHERE rolname IN ('analyst', 'guest', 'reader')
+		SELECT useconfig FROM pg_user WHERE usename = 'analyst'
+		SELECT setrole::regrole::text, setdatabase = 0, setconfig FROM pg_catalog.pg_db_role_setting s WHERE setrole <> 10`)
+	earlier := logIn("analyst", "")
+	compare := func() {
+		owner.each(listings...)
+		for _, w := range []twins{earlier, logIn("analyst", ""), logIn("guest", ""), logIn("analyst", "&options=-c%20work_mem%3D5MB")} {
+			w.each(probes...)
+		}
+	}
+
+	owner.each(lines(`
+		ALTER ROLE analyst SET search_path = "Old shop", public
+		ALTER USER analyst SET TIME ZONE 'Asia/Tokyo'
+		ALTER ROLE analyst SET work_mem = 2048
+		ALTER ROLE analyst SET default_transaction_read_only = yes
+		ALTER ROLE analyst SET default_text_search_config = 'public.passing'
+		ALTER ROLE guest SET role = clerk
+		ALTER ROLE guest SET work_mem = 'much'
+		ALTER ROLE guest SET no_such_setting = 1
+		ALTER ROLE nobody SET work_mem = 64
+		BEGIN; ALTER ROLE guest SET work_mem = '9MB'; SAVEPOINT a; ALTER ROLE guest RESET ALL; ROLLBACK TO a; CREATE TABLE later ()
+		SELECT setconfig FROM pg_db_role_setting WHERE setrole = 'guest'::regrole
+		ROLLBACK`)...)
+	inDatabase("ALTER DATABASE %I SET TimeZone = 'Europe/Paris'")
+	inDatabase("ALTER DATABASE %I SET statement_timeout = '70s'")
+	inDatabase("ALTER ROLE analyst IN DATABASE %I SET work_mem = '3MB'")
+	compare()
+	logIn("guest", "").each("ALTER ROLE analyst RESET ALL", "SET ROLE NONE", "ALTER ROLE ALL SET work_mem = 64", "ALTER ROLE guest SET log_statement = 'all'",
+		"ALTER ROLE CURRENT_USER SET work_mem = '6MB'")
+	owner.each("REVOKE clerk FROM guest", "DROP TEXT SEARCH CONFIGURATION passing", "ALTER ROLE analyst RESET default_transaction_read_only")
+	compare() // two values are now invalid
+
+	owner.cluster.must("CREATE FUNCTION listed() RETURNS bigint RETURN (SELECT count(*) FROM pg_db_role_setting)")
+	owner.cluster.refused(lines(`
+		ALTER ROLE guest SET standard_conforming_strings = off
+		ALTER ROLE guest SET app.tenant = 1
+		ALTER ROLE guest SET transaction_isolation = 'serializable'
+		ALTER ROLE guest SET work_mem FROM CURRENT
+		DO 'BEGIN CREATE TABLE beside (); ALTER ROLE guest RESET ALL; END'
+		DO $$ BEGIN EXECUTE 'ALTER ROLE guest RESET ' || 'ALL'; END $$
+		DO $$ BEGIN EXECUTE 'TABLE pg_db_' || 'role_setting'; END $$
+		SELECT listed()`)...)
+
+	inDatabase("ALTER DATABASE %I RESET ALL")
+	owner.each("ALTER ROLE guest RENAME TO reader")
+	logIn("reader", "").each(probes...)
+	owner.each("DROP ROLE reader", "CREATE ROLE guest LOGIN PASSWORD 'secret'")
+	compare()
+}

@@ -1,0 +1,17 @@
+package ddl
+
+import (
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// storeSettings runs an ALTER ROLE SET or an ALTER DATABASE SET, for which the shards must first put the stored settings in PostgreSQL's catalog.
+func (s Runner) storeSettings(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
+	if p.ChangesStoredSettings() == plan.StoresSetting {
+		if err := s.MayStoreSettings(); err != nil {
+			return err
+		}
+	}
+	return s.WithSetting("zoneproof.stores_settings", "on", func() error { return s.spread(p, at, steps) })
+}
