@@ -40,7 +40,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 			carried: "Keeper", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",
 		},
 		reflect.TypeFor[guc.Session](): {
-			carried: "token reported startup committed customs", pinning: "session current", disposable: "shared backends client",
+			carried: "token reported startup stored committed customs", pinning: "session current", disposable: "shared backends client",
 		},
 		reflect.TypeFor[execute.Session](): {
 			pinning: "merged constraints", disposable: "Server consumer runs Scratch", parts: "Env names",

@@ -49,7 +49,7 @@ type fakeBackend struct {
 
 func (b *fakeBackend) Use(*execute.Scratch)                   {}
 func (b *fakeBackend) ForgetUnnamed()                         {}
-func (b *fakeBackend) Start(txn.Login) error       { return nil }
+func (b *fakeBackend) Start(txn.Login) error                  { return nil }
 func (b *fakeBackend) Flush() error                           { return nil }
 func (b *fakeBackend) Ending() bool                           { return b.ending }
 func (b *fakeBackend) Report()                                {}
