@@ -117,6 +117,7 @@ func ReadBlock(r io.Reader, reuse Block) (Block, error) {
 // ReadHeader is the first half of ReadBlock, and ReadBody or SkipBody the second.
 func ReadHeader(r io.Reader, reuse Block) (Block, error) {
 	if cap(reuse) > SmallBytes {
+		stepwise.Recycle(reuse)
 		reuse = nil
 	}
 	b := slices.Grow(reuse[:0], HeaderBytes)[:HeaderBytes]

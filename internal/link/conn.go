@@ -18,6 +18,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/stepwise"
 )
 
 // Kind says which message a frame holds. The link keeps 254 and 255 for itself.
@@ -222,6 +223,7 @@ func (c *Conn) writeQueued(batch *bytes.Buffer) bool {
 	c.mu.Unlock()
 	for i := 0; i < len(sealed) && err == nil; i++ {
 		_, err = c.raw.Write(sealed[i])
+		stepwise.Recycle(sealed[i])
 		sealed[i] = nil
 	}
 	if err == nil {

@@ -18,7 +18,7 @@ const (
 
 // Append is the builtin.
 func Append[Bytes ~[]byte, From ~[]byte | ~string](to Bytes, from From) Bytes {
-	if len(to)+len(from) <= stepBytes {
+	if size := len(to) + len(from); size <= leastSpare || size <= min(cap(to), stepBytes) {
 		return append(to, from...)
 	}
 	return appendInSteps(Grow(to, len(from)), from)
@@ -27,12 +27,14 @@ func Append[Bytes ~[]byte, From ~[]byte | ~string](to Bytes, from From) Bytes {
 // Grow is slices.Grow.
 func Grow[Bytes ~[]byte](b Bytes, more int) Bytes {
 	switch size := len(b) + more; {
-	case size <= stepBytes:
+	case size <= leastSpare || size <= min(cap(b), stepBytes):
 		return slices.Grow(b, more)
+	case size <= stepBytes:
+		return append(Bytes(Make(max(size, len(b)+len(b)/4))), b...)
 	case size+spareBytes <= cap(b):
 		return b
 	default:
-		return appendInSteps(make(Bytes, 0, max(size, len(b)+len(b)/2)+2*spareBytes), b)
+		return appendInSteps(Bytes(Make(max(size, len(b)+len(b)/2)+2*spareBytes)), b)
 	}
 }
 

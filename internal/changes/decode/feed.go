@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/stepwise"
 )
 
 const (
@@ -123,7 +125,8 @@ func (f *feed) fill(pace time.Duration) (bool, error) {
 	}
 	f.pause = min(f.pause, pace)
 	if wanted := max(size, readBytes); wanted != len(f.buffer) {
-		f.buffer = make([]byte, wanted)
+		defer stepwise.Recycle(f.buffer)
+		f.buffer = stepwise.Make(wanted)[:wanted]
 	}
 	if f.start > 0 || len(rest) > 0 && &rest[0] != &f.buffer[0] {
 		copy(f.buffer, rest)

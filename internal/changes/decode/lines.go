@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/stepwise"
 )
 
 const (
@@ -43,6 +44,7 @@ func (l *lines) empty() bool { return len(l.block) == changes.HeaderBytes }
 func (l *lines) flush() error {
 	err := l.emit(l.block.Seal(changes.KindLines, l.tip))
 	if l.block = l.block[:changes.HeaderBytes]; cap(l.block) > 4*blockBytes {
+		stepwise.Recycle(l.block)
 		l.block = make(changes.Block, changes.HeaderBytes)
 	}
 	return err

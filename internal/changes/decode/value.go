@@ -2,6 +2,7 @@ package decode
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -113,11 +114,23 @@ var escapes = func() (table [256]string) {
 	return table
 }()
 
+const wordBytes = 8
+
+// needsEscape tests eight bytes at once. To subtract from each sets the top bit of one that was lower, and of none if none was.
+func needsEscape(word uint64) bool {
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	quotes, backslashes := word^(ones*'"'), word^(ones*'\\')
+	return ((word-ones*' ')&^word|(quotes-ones)&^quotes|(backslashes-ones)&^backslashes)&tops != 0
+}
+
 func renderString(out, text []byte) []byte {
 	out = append(out, '"')
 	plain := 0
-	for i, c := range text {
-		if escapes[c] != "" {
+	for i := 0; i < len(text); i++ {
+		for len(text)-i > wordBytes && !needsEscape(binary.LittleEndian.Uint64(text[i:])) {
+			i += wordBytes
+		}
+		if c := text[i]; escapes[c] != "" {
 			out = append(stepwise.Append(out, text[plain:i]), escapes[c]...)
 			plain = i + 1
 		}

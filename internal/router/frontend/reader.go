@@ -108,7 +108,8 @@ func (r *Reader) release() {
 func (r *Reader) resize(size int) {
 	unread := r.buffer[r.start:]
 	if size != cap(r.buffer) {
-		r.buffer = make([]byte, 0, max(size, len(unread)))
+		defer stepwise.Recycle(r.buffer)
+		r.buffer = stepwise.Make(max(size, len(unread)))
 	}
 	r.buffer, r.start = r.buffer[:len(unread)], 0
 	stepwise.Copy(r.buffer, unread)
@@ -133,7 +134,7 @@ func (r *Reader) fill(n int) error {
 		if r.start > 0 || size != cap(r.buffer) {
 			r.resize(size)
 		}
-		got, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+		got, err := r.source.Read(r.buffer[len(r.buffer):min(cap(r.buffer), max(n, busyBytes))])
 		r.buffer = r.buffer[:len(r.buffer)+got]
 		if r.reserved > 0 {
 			r.large.received(r, got)
