@@ -29,6 +29,9 @@ var defaultSettings = map[string]string{
 	// On a shard that is larger than its memory, nearly all WAL is images of pages (journal/decisions/cold-shard.md).
 	"wal_compression": "zstd",
 
+	// With PostgreSQL's own method, most of the time to store a large value goes to compressing it (journal/decisions/bulk.md).
+	"default_toast_compression": "lz4",
+
 	// Left to the kernel, a bulk load's pages pile up, and whoever syncs them holds up the WAL.
 	"backend_flush_after": "256kB",
 
