@@ -45,6 +45,9 @@ func (h *Hand) add(data []byte, before uint64, p piece) {
 	}
 	h.newer.note(shift{h.lines, before})
 	h.newer.rows, h.newer.bytes = h.newer.rows+1, h.newer.bytes+len(data)
+	if had := len(h.Data); had+len(data) > cap(h.Data) && had < freeBytes { // append would grow it by only a quarter
+		h.Data = stepwise.Grow(h.Data, max(had, len(data)))
+	}
 	h.Data = stepwise.Append(h.Data, data)
 	if h.lines > 0 || p.fault == nil {
 		h.lines += uint64(p.lines)
