@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 
@@ -123,11 +124,10 @@ func (t *trial) large(ctx context.Context) error {
 	if err := t.stockItems(ctx, 1, largeResultRows); err != nil {
 		return err
 	}
-	var text strings.Builder
-	for text.Len() < largeRowBytes {
-		text.WriteString(rand.Text())
-	}
-	body := text.String()[:largeRowBytes]
+	// The text is always the same. By its first kilobyte PostgreSQL may try to compress all of it, which doubles the cost.
+	noise := make([]byte, base64.StdEncoding.DecodedLen(largeRowBytes))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+	body := base64.StdEncoding.EncodeToString(noise)
 	return t.drills(ctx,
 		drill{"write a 1 MB row", fewClients, func(ctx context.Context, c *client) error {
 			params := append(int8s(c.fresh()), []byte(body))

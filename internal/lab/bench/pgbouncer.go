@@ -61,6 +61,7 @@ client_tls_sslmode = require
 client_tls_cert_file = %[1]s/%[6]s
 client_tls_key_file = %[1]s/%[7]s
 pool_mode = transaction
+ignore_startup_parameters = extra_float_digits
 default_pool_size = %[8]d
 max_client_conn = %[9]d
 max_prepared_statements = 100

@@ -19,6 +19,9 @@ import (
 // suiteClients is where the search for their number begins.
 const suiteClients = 32
 
+// slotsSettle lets zoneproof's replicas move their slots past a set-up, which they do in bursts.
+const slotsSettle = 12 * time.Second
+
 // suite is a program that makes its own tables and its own load.
 type suite struct {
 	name string
@@ -28,7 +31,9 @@ type suite struct {
 	protocols     []protocol
 	// load gives the arguments for a number of clients and of seconds.
 	load func(clients, seconds int) []string
-	// count finds the number of transactions in a run's output.
+	// furnish is SQL that follows the set-up.
+	furnish []string
+	// count finds the numbers of transactions in a run's output.
 	count *regexp.Regexp
 	// invariant is a query that is true once the runs are over.
 	invariant string
@@ -86,6 +91,14 @@ func (t *trial) runSuite(ctx context.Context, s suite) error {
 	if _, err := s.run(ctx, s.setUp); err != nil {
 		return err
 	}
+	if err := execute(ctx, t.system.sale(0).URLs[0], s.furnish...); err != nil {
+		return err
+	}
+	if t.side == Ours {
+		if err := sleep(ctx, slotsSettle); err != nil {
+			return err
+		}
+	}
 	for _, p := range s.protocols {
 		// The protocols share a search, which the first makes.
 		m, err := t.tuned(ctx, loop{name: s.name, clients: suiteClients, measure: func(clients int, span time.Duration) (*measurement, error) {
@@ -99,12 +112,17 @@ func (t *trial) runSuite(ctx context.Context, s suite) error {
 		t.note(&row{name: name + ", per s"}, m.rate())
 		t.note(&row{name: "  µs each, " + name}, m.cpu())
 	}
+	return t.ask(ctx, s.invariant, "t")
+}
+
+// ask runs a query of one value, on a connection of its own.
+func (t *trial) ask(ctx context.Context, sql, want string) error {
 	conn, err := pgconn.Connect(ctx, t.system.sale(0).URLs[0])
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	return expect(ctx, conn, s.invariant, "SELECT 1", "t")
+	return expect(ctx, conn, sql, "SELECT 1", want)
 }
 
 // measureSuite counts the whole of a run, in which its clients also connect.
@@ -120,8 +138,9 @@ func (t *trial) measureSuite(ctx context.Context, s suite, args []string) (m *me
 	if err != nil {
 		return nil, err
 	}
-	if found := s.count.FindSubmatch(output); found != nil {
-		m.served, _ = strconv.Atoi(string(found[1]))
+	for _, found := range s.count.FindAllSubmatch(output, -1) {
+		count, _ := strconv.Atoi(string(found[1])) // it is all digits
+		m.served += count
 	}
 	if m.served == 0 {
 		return nil, fmt.Errorf("%s reported no transactions:\n%s", s.name, output)
