@@ -7,11 +7,17 @@ import (
 
 // Tap lets one watcher at a time see the records that its owner reads anyway. Those may repeat, or have gaps.
 type Tap struct {
+	// Earlier, if set, is shown the same log since before this one was, though perhaps later.
+	Earlier *Tap
+
 	mu    sync.Mutex
 	last  LSN
 	visit func(*Record)
-	// stirred is when it was last shown a commit in two phases, or may have missed one.
+	// stirred is when it was last shown a commit in two phases.
 	stirred time.Time
+	// gap is when it last may have missed one. It has been shown all records after resumed since, unless that is zero.
+	gap     time.Time
+	resumed LSN
 
 	checkpoints Checkpoints
 }
@@ -21,11 +27,14 @@ func (t *Tap) Show(r *Record) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if r.Tail {
-		t.stirred = time.Now()
+		t.gap, t.resumed = time.Now(), r.End
 		return
 	}
 	t.checkpoints.Note(r)
-	if r.End > t.last && (r.commitsPrepared() || !r.Follows(t.last)) {
+	if t.resumed == 0 || r.End > t.last && !r.Follows(t.last) {
+		t.gap, t.resumed = time.Now(), r.End
+	}
+	if r.End > t.last && r.commitsPrepared() {
 		t.stirred = time.Now()
 	}
 	if t.last = r.End; t.visit != nil {
@@ -33,14 +42,38 @@ func (t *Tap) Show(r *Record) {
 	}
 }
 
-// Calm is how long it has been shown all records, and no new commit in two phases among them.
+// Break says that the log may be another from now on, or may go on elsewhere.
+func (t *Tap) Break() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.gap, t.resumed = time.Now(), 0
+}
+
+// Calm is how long the log has certainly had no new commit in two phases.
 func (t *Tap) Calm() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.stirred.IsZero() {
-		t.stirred = time.Now()
+	return t.calm()
+}
+
+func (t *Tap) calm() time.Duration {
+	if t.gap.IsZero() {
+		t.gap = time.Now()
 	}
-	return time.Since(t.stirred)
+	known := time.Since(t.gap)
+	if t.Earlier != nil && t.resumed != 0 {
+		known = max(known, t.Earlier.calmUpTo(t.resumed))
+	}
+	return min(known, time.Since(t.stirred))
+}
+
+func (t *Tap) calmUpTo(end LSN) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.resumed == 0 || t.last < end {
+		return 0
+	}
+	return t.calm()
 }
 
 // Checkpoints are those that it has been shown.

@@ -26,7 +26,7 @@ const (
 
 // orderOf returns a primary's order.
 func (s *Server) orderOf(d *duty.Duty) (*commits.Order, error) {
-	return s.orders.Load(d.Primary, func() ([]string, error) {
+	return s.orders.Load(d.Primary, d.Log, func() ([]string, error) {
 		inherited, err := withOwn(s.own, d, schema.ListPrepared)
 		if now, _ := s.config.Seat.Current(); err == nil && now.Primary != d.Primary {
 			return nil, duty.ErrEnded

@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -117,7 +118,9 @@ func (n *node) awaitValue(want, sql string) {
 // awaitJudge returns once the node has read the catalog, and so takes its quicker paths.
 func (n *node) awaitJudge() {
 	n.t.Helper()
-	require.Eventually(n.t, func() bool { return n.server.HasJudged(n.currentStatus().Catalog) }, patience, time.Millisecond)
+	version, err := strconv.ParseUint(n.value("SELECT version FROM zoneproof.ddl"), 10, 64) // which the status may not have yet
+	require.NoError(n.t, err)
+	require.Eventually(n.t, func() bool { return n.server.HasJudged(version) }, patience, time.Millisecond)
 }
 
 func (n *node) awaitLockWaiters(count int) {

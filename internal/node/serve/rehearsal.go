@@ -32,6 +32,8 @@ type rehearsals struct {
 	server *Server
 	tally  warmth.Tally
 	keeper *warmth.Keeper
+	// judged is the last catalog by which statements were found tame.
+	judged uint64
 	// due starts a round, with the most backends that there is room for.
 	due   chan int
 	begun atomic.Pointer[time.Time]
@@ -94,6 +96,11 @@ func (r *rehearsals) round(ctx context.Context, d *duty.Duty, room int) error {
 		if _, err := s.currentCatalog(ctx, d); err != nil {
 			return err
 		}
+	}
+	// A round that came before the catalog was judged has passed every statement over.
+	if judge := s.judge.Load(); judge != nil && judge.catalog != r.judged {
+		r.judged = judge.catalog
+		r.keeper.Repeat()
 	}
 	key, err := s.loadKey(d)
 	if err != nil {

@@ -83,7 +83,7 @@ func (r *Reading) TakeOnReplicas(ctx context.Context, patience time.Duration) (R
 		if first.IsZero() {
 			first = time.Now()
 		}
-		hopeless := calmOf(round) <= max(sent.Sub(first), 0) || r.Counts.Torn()
+		hopeless := calmOf(round) <= sent.Sub(first) || r.Counts.Torn()
 		if err := round.Skip(); err != nil {
 			return nil, err
 		}

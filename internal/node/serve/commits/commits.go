@@ -32,7 +32,7 @@ type Order struct {
 	// clock is the highest stamp that the primary has given or heard.
 	clock   wire.Stamp
 	commits wire.Commits
-	// stirred is when it last began to commit a part.
+	// stirred is when it last began to commit a part, or its log may have had such a commit.
 	stirred     time.Time
 	parts       map[string]*part
 	holds       map[*hold]struct{}

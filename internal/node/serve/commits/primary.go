@@ -8,6 +8,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -32,7 +33,8 @@ func (o *Orders) Of(primary duty.Primary) *Order {
 
 // Load returns a primary's order, which it first makes from the participants that it has inherited.
 // Nothing is prepared or finished in an epoch before it has one. Inherit must fail if the epoch has ended.
-func (o *Orders) Load(primary duty.Primary, inherit func() (gids []string, _ error)) (*Order, error) {
+// Log has been shown all of the earlier epochs, or is nil.
+func (o *Orders) Load(primary duty.Primary, log *wal.Tap, inherit func() (gids []string, _ error)) (*Order, error) {
 	if order := o.Of(primary); order != nil {
 		return order, nil
 	}
@@ -46,6 +48,9 @@ func (o *Orders) Load(primary duty.Primary, inherit func() (gids []string, _ err
 		return nil, err
 	}
 	order := New(primary.Epoch(), inherited)
+	if log != nil {
+		order.stirred = order.stirred.Add(-log.Calm())
+	}
 	o.current.Store(&epochOrder{order, primary})
 	primary.TellReplicas(order.Unsettled)
 	return order, nil

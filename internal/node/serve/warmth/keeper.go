@@ -69,6 +69,14 @@ func (k *Keeper) Learn(r Repertoire) (news bool) {
 	return k.latest > latest || k.Wanted() > wanted+wanted/4
 }
 
+// Repeat has every backend plan every statement again.
+func (k *Keeper) Repeat() {
+	k.latest++
+	for _, statement := range k.statements {
+		k.numbers.Add(statement, k.latest)
+	}
+}
+
 // AskPrimary is a replica's way to Learn.
 func (k *Keeper) AskPrimary(ctx context.Context, dial func(context.Context, link.Purpose) (net.Conn, error)) {
 	if time.Now().Before(k.askAt) {
