@@ -32,3 +32,23 @@ A node could make them agree only by letting one commit run at a time on each sh
 
 The two commits overlap in time, and neither has seen the other or waited for its locks. So no reader sees a state that contradicts an acknowledgement. One connection never sees a commit vanish, since
 [its next read waits](../bugs/replica-reads-go-back.md) for all that the last could have shown. `TestReplicaReadsAgreeOnTheOrderOfCommitsOnlyWithinANode` checks that each node agrees with itself.
+
+## Calm outlasts a failover
+
+**Problem.** On [64 shards](fleet-64.md), lookups by an asynchronous index took up to 3.8 s with no fault, and over 10 s near the top rate. The sale has no commit across shards.
+But each seat's calm began anew with every epoch. So for a second or so after any failover, a lookup that used that shard failed the test, and then asked every primary, with a reply hold on each.
+Those holds delay commits. On a fleet some shard is always failing over.
+
+**Now.** The ledger reads the seat's own log through all epochs, so its calm is broken only by a rewind, a copy or WAL that it can't read. A new primary starts from that, since it commits no part before it has an order.
+A replica's relay sees the records from some position on, before PostgreSQL does. Once the ledger has read up to there, the two have seen all between them, and the lesser of their calms counts. The ledger sees a record late, which only shortens its calm.
+A statement also takes its snapshots once more if a seat's epoch ended under the first.
+
+12 shards on eight cores, 2,400 requests a second, and ten switchovers in 12 s. Six runs each, alternately:
+
+| ms | Before | Now |
+|---|---|---|
+| Lookups' p99 | 253 to 373 | 112 to 147 |
+| The longest lookup | 521 to 594 | 196 to 289 |
+| Checkouts' p99 | 19 to 51 | 21 to 86 |
+
+The checkouts' p99 went with their median, which the host moved between 3 and 5 ms for both builds. So a small cost is not ruled out.
