@@ -48,6 +48,9 @@ A read that a stale page had made write WAL used to be stopped with its barrier 
 
 ## Other answers
 
+A token whose writer [may have found its work done](freshness.md#a-writer-that-finds-its-work-done) asks each shard that it reads for a position. One taken seat marks a pooled connection's token for 5 s, so a sale asked that 0.8 times for each checkout.
+The position must cover that shard's part of any commit that the session has seen, and the request first waits until such parts are finished. If every finished part's end is durable by then, it now waits only for a probe. Any other commit that a client has been told of has passed already.
+
 An [asynchronous index's](async-indexes.md#the-proof) listing needed the gate only to rule out a later epoch. A row that it shows too early gives one entry too many, and one that it lacks too early has a durable entry. So it now waits for a probe.
 Its search does too, unless DDL or a chunk move is unsettled: a watermark is raised only once its entries are durable, and a sweep's removal is right whether it lasts or not.
 

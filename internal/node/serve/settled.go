@@ -70,6 +70,8 @@ func (s *settling) spareJob(j *job, p *parcel) {
 	case s.commit != nil:
 	case len(j.Steps) > 0:
 		s.spare(j.stream, p, j.commits.Used())
+	case j.asksOnlyPosition() && j.server.orders.Of(j.duty.Primary).EndsDurable():
+		p.ticket, p.settlement = j.duty.Primary.Ask(), commits.Settled
 	case j.first || j.End == wire.Stay: // the router wants the round itself
 	case j.End == wire.Rollback && s.ticket != 0: // it shows nothing more
 		p.ticket, p.settlement = s.ticket, commits.Settled

@@ -89,3 +89,25 @@ func TestOnlyAReadOfSettledRowsNeedsNoRound(t *testing.T) {
 	n.seat.openGate()
 	require.Equal(t, wire.Failed, failing.result().Outcome)
 }
+
+func TestAPositionNeedsARoundOnlyBehindAFinishedPart(t *testing.T) {
+	n := startNode(t, 4)
+	n.seat.probesPass.Store(true)
+	position := func() *txn {
+		x := n.begin()
+		x.rows = footprint.Everything
+		return x.send(wire.Rollback)
+	}
+	part := n.begin(block)
+	part.do(wire.Prepare, increment(1))
+	n.seat.shutGate()
+	finishing := n.startCall(wire.Call{Finish: &wire.Decision{GID: part.gid, Commit: true}})
+	n.awaitAtGate(2)
+	behind := position()
+	n.awaitAtGate(3)
+	n.seat.openGate()
+	require.GreaterOrEqual(t, behind.expect(wire.Done).Durable, within(t, finishing).Durable)
+
+	n.seat.shutGate()
+	position().expect(wire.Done)
+}

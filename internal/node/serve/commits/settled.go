@@ -97,5 +97,15 @@ func (o *Order) Settlement(rows *footprint.Footprint) Settlement {
 	return Unsettled
 }
 
+// EndsDurable reports whether the durable position covers every part that has been finished. It is false of nil.
+func (o *Order) EndsDurable() bool {
+	if o == nil {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.ending) == 0
+}
+
 // Used has the rows of all the stream's requests so far.
 func (s *Stream) Used() *footprint.Footprint { return &s.used }
