@@ -29,7 +29,7 @@ DECLARE
 BEGIN
     FOR f IN
         SELECT original::regprocedure AS oid, coalesce(symbol, split_part(original, '(', 1)) AS symbol FROM (VALUES
-            ('current_query()', NULL), ('pg_current_xact_id()', NULL),
+            ('current_query()', NULL),
             ('pg_relation_size(regclass, text)', NULL), ('pg_table_size(regclass)', NULL), ('pg_indexes_size(regclass)', NULL),
             ('pg_database_size(name)', 'pg_database_size_name'), ('pg_database_size(oid)', 'pg_database_size_oid'),
             ('pg_stat_get_xact_numscans(oid)', NULL), ('pg_stat_get_xact_blocks_fetched(oid)', NULL), ('pg_stat_get_xact_tuples_inserted(oid)', NULL),
@@ -43,15 +43,17 @@ END $$;
 -- The type has no input function, but is stored as text.
 CREATE OR REPLACE FUNCTION zoneproof.as_tree(tree text, rest text DEFAULT '') RETURNS pg_node_tree LANGUAGE internal STRICT AS 'textcat';
 
--- Each statement that has such an alias searches thousands of built-ins for its name, and nearly every request needs one of these three.
+-- Each statement that has such an alias searches thousands of built-ins for its name, and nearly every request needs one of these four.
 -- So they call the original by its OID, with an argument too many. The planner inlines no such call, and the built-in ignores it.
 CREATE OR REPLACE FUNCTION zoneproof.spare_argument() RETURNS boolean RETURN true;
 CREATE OR REPLACE FUNCTION zoneproof.own_current_setting(text, boolean) RETURNS text STABLE PARALLEL SAFE COST 1 RETURN pg_catalog.current_setting($1, $2);
 CREATE OR REPLACE FUNCTION zoneproof.own_pg_current_xact_id_if_assigned() RETURNS xid8 STABLE COST 1 RETURN pg_catalog.pg_current_xact_id_if_assigned();
+CREATE OR REPLACE FUNCTION zoneproof.own_pg_current_xact_id() RETURNS xid8 STABLE COST 1 RETURN pg_catalog.pg_current_xact_id();
 CREATE OR REPLACE FUNCTION zoneproof.own_pg_current_snapshot() RETURNS pg_snapshot STABLE PARALLEL SAFE COST 1 RETURN pg_catalog.pg_current_snapshot();
 UPDATE pg_proc SET prosqlbody = zoneproof.as_tree(regexp_replace(prosqlbody::text, ':args (?:<>|[(]([^)]*)[)])', E':args (\\1 ' || spare || ')'))
 FROM (SELECT substring(prosqlbody::text, '[{]CONST [^}]*[}]') FROM pg_proc WHERE oid = 'zoneproof.spare_argument'::regproc) AS constant (spare)
-WHERE oid = ANY ('{zoneproof.own_current_setting,zoneproof.own_pg_current_xact_id_if_assigned,zoneproof.own_pg_current_snapshot}'::regproc[]);
+WHERE oid = ANY ('{zoneproof.own_current_setting, zoneproof.own_pg_current_xact_id_if_assigned,
+    zoneproof.own_pg_current_xact_id, zoneproof.own_pg_current_snapshot}'::regproc[]);
 
 CREATE OR REPLACE FUNCTION zoneproof.given_query() RETURNS text STABLE PARALLEL SAFE
 RETURN CASE WHEN strpos(zoneproof.context_text(), E'\n') > 0 OR zoneproof.refuse_built_in('current_query')

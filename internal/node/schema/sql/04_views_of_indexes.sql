@@ -29,7 +29,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.put_in_outbox(index integer, hash bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-    INSERT INTO zoneproof.outbox VALUES (pg_catalog.pg_current_xact_id(), pg_catalog.abs(index),
+    INSERT INTO zoneproof.outbox VALUES (zoneproof.own_pg_current_xact_id(), pg_catalog.abs(index),
         pg_catalog.substr(pg_catalog.byteacat(hash, '\x0000000000000000'::pg_catalog.bytea), 1, 8),
         pg_catalog.pg_sequence_last_value('zoneproof.entry_floor'));
     RETURN false;
