@@ -47,7 +47,7 @@ func (w work) Reach(used footprint.Footprint) footprint.Footprint {
 	if used.Empty() {
 		return footprint.Everything
 	}
-	judge := w.job.server.judge.Load()
+	judge := w.job.server.judges.current.Load()
 	if judge == nil || judge.catalog != used.Tables.Catalog || slices.ContainsFunc(used.Tables.Marks[:], func(mark uint32) bool { return judge.linked[mark] }) {
 		used.Tables = footprint.Tables{}
 	}
@@ -67,7 +67,7 @@ func whenDurable(primary duty.Primary, then func()) {
 
 // awaitCommits holds a request until the commits across shards that it must see are
 // finished here (rules 19 and 20). It reports whether the job may go on.
-func (j *job) awaitCommits() bool {
+func (j arrival) awaitCommits() bool {
 	if j.duty.Primary == nil || j.onReplica() || j.peer == nil { // a group's members have waited
 		return true
 	}
@@ -79,14 +79,14 @@ func (j *job) awaitCommits() bool {
 		}
 		j.commits.Join(order, j.Request)
 	}
-	wait, standing := j.commits.Arrive(j.Request, work{j})
+	wait, standing := j.commits.Arrive(j.Request, work{j.job})
 	j.standing = cmp.Or(standing, j.standing)
 	j.offerErrand()
 	return j.outlast(wait, j.first)
 }
 
 // outlast reports whether a wait for commits has ended. If not, the job has failed or is refused. Unbegun says that the stream has run nothing.
-func (j *job) outlast(wait commits.Wait, unbegun bool) bool {
+func (j arrival) outlast(wait commits.Wait, unbegun bool) bool {
 	if wait == nil || j.sitOutUsual(wait) {
 		return true
 	}
@@ -166,7 +166,7 @@ const usualCommit = 50 * time.Millisecond
 
 // sitOutUsual reports whether a wait ends as soon as commits usually do. If not, the
 // rest of it is only for the parts that affect the request's tables.
-func (j *job) sitOutUsual(wait commits.Wait) bool {
+func (j arrival) sitOutUsual(wait commits.Wait) bool {
 	if j.Footprint.Tables.Any() {
 		return false
 	}

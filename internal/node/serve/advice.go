@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -29,26 +30,32 @@ type advice struct {
 	mayEnd  bool
 }
 
-func (s *Server) pollAdvice(d *duty.Duty) error {
-	if d.Primary == nil || !s.migrated(d) || s.meetsBacklog(d) {
+// adviser keeps the advice current.
+type adviser struct {
+	server *Server
+	advice atomic.Pointer[advice]
+}
+
+func (a *adviser) pollAdvice(d *duty.Duty) error {
+	if d.Primary == nil || !a.server.migration.migrated(d) || a.server.meetsBacklog(d) {
 		return nil
 	}
-	now := advice{run: d.Postgres, version: s.version.Load()}
-	if known := s.advice.Load(); known != nil && known.run == now.run && known.version == now.version && !known.mayEnd {
+	now := advice{run: d.Postgres, version: a.server.version.Load()}
+	if known := a.advice.Load(); known != nil && known.run == now.run && known.version == now.version && !known.mayEnd {
 		return nil
 	}
 	var err error
-	if now.mayEnd, err = withOwn(s.own, d, schema.DisplacedMayChange); err != nil {
+	if now.mayEnd, err = withOwn(a.server.own, d, schema.DisplacedMayChange); err != nil {
 		return err
 	}
-	if now.text, err = withOwn(s.own, d, s.findAdvice); err == nil {
+	if now.text, err = withOwn(a.server.own, d, a.findAdvice); err == nil {
 		now.mayEnd = now.mayEnd || strings.HasPrefix(now.text, stoppedAdvice) || strings.Contains(now.text, lostEntriesAdvice) || strings.Contains(now.text, constraintsAdvice)
-		s.advice.Store(&now)
+		a.advice.Store(&now)
 	}
 	return err
 }
 
-func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+func (a *adviser) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	var all []string
 	sequences, err := schema.SequencesStillStopped(ctx, conn)
 	if err != nil {
@@ -77,7 +84,7 @@ func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, e
 	if indexes != "" {
 		all = append(all, "a vouch may have lost entries of the global index on "+indexes+lostEntriesAdvice)
 	}
-	if err == nil && s.config.Shard == 0 { // which speaks for the cluster, since all shards were changed alike
+	if err == nil && a.server.config.Shard == 0 { // which speaks for the cluster, since all shards were changed alike
 		var stale bool
 		if stale, err = schema.MayHaveStaleWords(ctx, conn); stale {
 			all = append(all, staleWordsAdvice)
@@ -86,8 +93,8 @@ func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, e
 	return strings.Join(all, "; "), err
 }
 
-func (s *Server) currentAdvice(d *duty.Duty) string {
-	if known := s.advice.Load(); known != nil && known.run == d.Postgres && d.Primary != nil {
+func (a *adviser) currentAdvice(d *duty.Duty) string {
+	if known := a.advice.Load(); known != nil && known.run == d.Postgres && d.Primary != nil {
 		return known.text
 	}
 	return ""

@@ -104,7 +104,7 @@ func (c *cachedReads) answer(m *member) bool {
 		return false
 	}
 	entry, wanted := kept.Get(m.request)
-	m.wanted = entry != nil || wanted && s.isTimeless(m.request)
+	m.wanted = entry != nil || wanted && s.judges.isTimeless(m.request)
 	if entry == nil {
 		return false
 	}
@@ -154,7 +154,7 @@ func (c *cachedReads) fill(j *job, members []member) *cache.Filling {
 func (j *job) takesSnapshot() bool { return j.filling != nil && !j.onReplica() }
 
 // queueSnapshot comes before the reads of a group.
-func (j *job) queueSnapshot() {
+func (j queuing) queueSnapshot() {
 	if j.takesSnapshot() {
 		j.queueOwn(readPart, "", schema.Call{SQL: snapshotSQL})
 	}

@@ -2,6 +2,9 @@ package serve
 
 import (
 	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -17,7 +20,18 @@ type catalogChange struct {
 	change       *catalog.Change
 }
 
-// readings are a node's last of the catalog. Only the holder of readingCatalog uses them.
+// catalogs reads the shard's catalog and what follows from its version, and gives that to routers.
+type catalogs struct {
+	server  *Server
+	durable atomic.Pointer[catalog.Catalog]
+	lineage atomic.Pointer[lineage]
+	least   atomic.Pointer[leastVersion]
+
+	reading  *semaphore.Weighted
+	readings readings
+}
+
+// readings are a node's last of the catalog. Only the holder of catalogs.reading uses them.
 type readings struct {
 	change catalogChange
 	whole  *catalog.Catalog
@@ -26,9 +40,9 @@ type readings struct {
 }
 
 // readCatalog reads only what has changed, if that is enough. It takes as long as it must, since no router serves without the result.
-func (s *Server) readCatalog(d *duty.Duty) (*catalog.Catalog, error) {
-	last := &s.readings
-	read, err := withOwnUntil(d.Postgres, s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Catalog, error) {
+func (c *catalogs) readCatalog(d *duty.Duty) (*catalog.Catalog, error) {
+	last := &c.readings
+	read, err := withOwnUntil(d.Postgres, c.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Catalog, error) {
 		if last.run == d.Postgres && last.whole.TakesChanges() {
 			switch change, err := schema.ReadCatalogChange(ctx, conn, last.whole.Version); {
 			case err != nil:
@@ -46,9 +60,9 @@ func (s *Server) readCatalog(d *duty.Duty) (*catalog.Catalog, error) {
 }
 
 // answerCatalog gives only what has changed, if the router can use that.
-func (s *Server) answerCatalog(ctx context.Context, d *duty.Duty, get wire.GetCatalog) (answer wire.Answer, err error) {
+func (c *catalogs) answerCatalog(ctx context.Context, d *duty.Duty, get wire.GetCatalog) (answer wire.Answer, err error) {
 	if get.Unless != 0 && endOf(d) != nil {
-		switch version, err := s.readVersion(d); {
+		switch version, err := c.server.readVersion(d); {
 		case err != nil:
 		case version <= get.Unless && d.Primary != nil && d.Primary.Leads(): // that nothing has changed shows no WAL
 			return answer, nil
@@ -57,33 +71,33 @@ func (s *Server) answerCatalog(ctx context.Context, d *duty.Duty, get wire.GetCa
 			return answer, err
 		case get.TakesChange:
 			// A shard that is not yet migrated can't tell, and any other trouble shows again below.
-			answer.Change, _ = s.changeSince(ctx, d, get.Unless, version)
+			answer.Change, _ = c.changeSince(ctx, d, get.Unless, version)
 		}
 	}
 	if answer.Change == nil {
-		answer.Catalog, err = s.currentCatalog(ctx, d)
+		answer.Catalog, err = c.currentCatalog(ctx, d)
 	}
 	return answer, err
 }
 
-func (s *Server) changeSince(ctx context.Context, d *duty.Duty, since, version uint64) (*catalog.Change, error) {
-	if err := s.readingCatalog.Acquire(ctx, 1); err != nil { // as in currentCatalog
+func (c *catalogs) changeSince(ctx context.Context, d *duty.Duty, since, version uint64) (*catalog.Change, error) {
+	if err := c.reading.Acquire(ctx, 1); err != nil { // as in currentCatalog
 		return nil, err
 	}
-	if last := s.readings.change; last.since == since && last.until == version {
-		s.readingCatalog.Release(1)
+	if last := c.readings.change; last.since == since && last.until == version {
+		c.reading.Release(1)
 		return vetted(ctx, d, last.change)
 	}
-	defer s.readingCatalog.Release(1)
-	change, err := withOwnUntil(d.Postgres, s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Change, error) {
+	defer c.reading.Release(1)
+	change, err := withOwnUntil(d.Postgres, c.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Change, error) {
 		return schema.ReadCatalogChange(ctx, conn, since)
 	})
 	if change == nil {
 		return nil, err
 	}
 	if change, err = vetted(ctx, d, change); err == nil {
-		s.readings.change = catalogChange{since, change.Version, change}
-		s.learnVersion(change.Version)
+		c.readings.change = catalogChange{since, change.Version, change}
+		c.server.learnVersion(change.Version)
 	}
 	return change, err
 }

@@ -18,7 +18,7 @@ func (st *stream) joinsBlock() bool { return st.open.Scope == wire.ManyShards &&
 
 // awaitCatalog holds a request that was routed by a catalog which other shards have
 // committed, and this one is about to. Run too soon, it would cost a backend.
-func (j *job) awaitCatalog() {
+func (j arrival) awaitCatalog() {
 	if len(j.Steps) == 0 || j.Catalog <= max(j.catalog, j.server.version.Load()) {
 		return
 	}

@@ -17,7 +17,7 @@ const judgesTime = `SET LOCAL "zoneproof.foreign_time" TO 'on'`
 
 // attestClock comes before each statement. The call takes a snapshot, so it waits until some statement does.
 // It is repeated, since a rollback to a savepoint may have undone it and not the SET.
-func (j *job) attestClock(step *wire.Step) {
+func (j queuing) attestClock(step *wire.Step) {
 	j.foreignTime = j.foreignTime || step.SQL == judgesTime
 	due := (j.clock != "" || j.statementStart != "") && step.Flags&wire.NoSnapshot == 0
 	if moment, ok := strings.CutPrefix(step.SQL, sharesClock); ok {

@@ -13,7 +13,7 @@ type givenContext struct {
 
 // giveContextOf comes before a step. Giving one takes a snapshot, and fails in a failed
 // transaction, so a step that takes none keeps the last context unless it has its own.
-func (j *job) giveContextOf(step *wire.Step) {
+func (j queuing) giveContextOf(step *wire.Step) {
 	switch {
 	case j.standsAlone(step) || j.inert || step.Op != wire.Query && step.Op != wire.Bind && step.Op != wire.Execute:
 	case step.Flags&wire.NoSnapshot == 0 || step.Context != "":

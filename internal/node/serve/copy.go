@@ -16,7 +16,7 @@ import (
 func (j *job) copies() bool { return len(j.Steps) > 0 && j.Steps[len(j.Steps)-1].Op >= wire.Copy }
 
 // queueCopy runs the unnamed portal, which is a COPY FROM STDIN.
-func (j *job) queueCopy(step *wire.Step) {
+func (j queuing) queueCopy(step *wire.Step) {
 	b, flags, label := j.backend, step.Flags|j.portals[""], stepPart
 	if j.beginWatch(flags); j.watch != nil {
 		label = guardedPart
@@ -31,7 +31,7 @@ func (j *job) queueCopy(step *wire.Step) {
 }
 
 // streamCopy is exchange for a pipeline that ends in a COPY whose data is still to come.
-func (j *job) streamCopy() {
+func (j queuing) streamCopy() {
 	b := j.backend
 	if !j.startRunning() {
 		j.refuse(wire.Aborted, j.abortReason())
@@ -62,7 +62,7 @@ func (j *job) streamCopy() {
 		if message, err = b.Next(); err != nil {
 			break
 		}
-		switch inTurn(func() { j.take(message) }); message.Type() {
+		switch inTurn(func() { j.answers().take(message) }); message.Type() {
 		case 'G':
 			inTurn(j.flush)
 			start()
@@ -76,7 +76,7 @@ func (j *job) streamCopy() {
 		b.StopWriting()
 	}
 	if feeding.Wait(); err != nil {
-		j.lose(err, message.Label)
+		j.answers().lose(err, message.Label)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 const maxCouriers = 3
 
 // offerErrand follows the arrival of a request that may wait for a courier. Its statement's first shard asks for one.
-func (j *job) offerErrand() {
+func (j arrival) offerErrand() {
 	s := j.server
 	if j.Cut == nil || j.Cut.Errand == nil || len(j.Cut.Errand.Shards) == 0 || j.Cut.Errand.Shards[0] != s.config.Shard {
 		return

@@ -12,7 +12,7 @@ import (
 
 // dealLocks answers once no later primary could grant what this one has given up.
 func (s *Server) dealLocks(ctx context.Context, d *duty.Duty, call *wire.DealLocks) (*wire.Deal, error) {
-	if !s.migrated(d) {
+	if !s.migration.migrated(d) {
 		return nil, duty.ErrEnded
 	}
 	if call.Heard.Shards != nil {

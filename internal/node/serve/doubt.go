@@ -34,9 +34,9 @@ func mayComeFromRows(e *pgproto3.ErrorResponse, listed bool) bool {
 
 // blameDoubt replaces a statement's error if it may have read a copy that a vouch has left behind.
 // No check follows a statement that fails, and its locks are gone.
-func (j *job) blameDoubt() {
+func (j blaming) blameDoubt() {
 	s := j.server
-	if j.refusal != nil || !mayComeFromRows(j.failure, !j.Footprint.Tables.Any()) || j.steady() != nil || !s.migrated(j.duty) {
+	if j.refusal != nil || !mayComeFromRows(j.failure, !j.Footprint.Tables.Any()) || j.steady() != nil || !s.migration.migrated(j.duty) {
 		return
 	}
 	marks, err := withOwn(s.own, j.duty, schema.DoubtedTables)

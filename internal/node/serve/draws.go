@@ -41,7 +41,7 @@ func (d *draws) proveLogged(j *job) {
 	if !d.visible || !j.showsValues || !j.wrote || !j.ok() || j.End != wire.Stay || j.needsReset || j.onReplica() || len(d.statements) > maxDrawers {
 		return
 	}
-	judge := j.server.judge.Load()
+	judge := j.server.judges.current.Load()
 	if !j.steadyThroughout() || judge == nil || judge.catalog != j.Catalog || j.catalog != j.Catalog {
 		return
 	}
@@ -102,7 +102,7 @@ func (j *job) noteDraws() {
 }
 
 func (j *job) judgeDraws(sql string) (_ inert.Places, mayDraw bool) {
-	switch judge := j.server.judge.Load(); {
+	switch judge := j.server.judges.current.Load(); {
 	case judge == nil || judge.catalog != j.Catalog || j.changedDDL:
 		return inert.Everywhere, true
 	case !j.first && j.Catalog != j.catalog: // each version numbers its places anew

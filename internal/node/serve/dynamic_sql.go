@@ -14,7 +14,7 @@ import (
 )
 
 // beginWatch comes just before a step is planned or run.
-func (j *job) beginWatch(flags wire.StepFlags) {
+func (j queuing) beginWatch(flags wire.StepFlags) {
 	if flags&wire.ShowsSQL != 0 && j.watch == nil {
 		keyed := flags&wire.Unkeyed == 0
 		j.watch, j.snapshot = dynamic.NewWatch(j.ownsHash, keyed, j.foreignTime || keyed && j.clock != ""), true
@@ -26,14 +26,14 @@ func (j *job) beginWatch(flags wire.StepFlags) {
 }
 
 // breaksWatch is true of a step that is not about the portal for which a watch has begun.
-func (j *job) breaksWatch(step *wire.Step) bool {
+func (j queuing) breaksWatch(step *wire.Step) bool {
 	runs := step.Op == wire.Execute || step.Op >= wire.Copy
 	return step.Op != wire.DescribePortal && (!runs || (step.Flags|j.portals[step.Portal])&wire.ShowsSQL == 0)
 }
 
 // endWatch runs the pipeline so far, and has what PostgreSQL showed meanwhile judged. So a statement that
 // is refused fails its transaction before any later step runs, and its end is taken back from the output.
-func (j *job) endWatch() {
+func (j queuing) endWatch() {
 	watch, b := j.watch, j.backend
 	if watch == nil {
 		return
@@ -49,7 +49,7 @@ func (j *job) endWatch() {
 	judged := findings == nil || !j.changedDDL && verdicts.Passed(j.Catalog, findings)
 	switch {
 	case !j.ok() && !judged:
-		j.blameDynamic(findings)
+		j.blaming().blameDynamic(findings)
 	case j.ok():
 		if !judged {
 			j.queueOwn(watchPart, b.OwnPortal(), j.key.JudgeDynamic(j.Catalog, findings))
@@ -73,7 +73,7 @@ func (j *job) endWatch() {
 
 // blameDynamic replaces an error that could be due to what a statement should never have seen.
 // Its failed transaction can no longer ask the judge.
-func (j *job) blameDynamic(findings []byte) {
+func (j blaming) blameDynamic(findings []byte) {
 	if j.failure == nil || j.refusal != nil {
 		return
 	}

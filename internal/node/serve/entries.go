@@ -32,7 +32,7 @@ type needs struct {
 }
 
 // takeEntry notes what a notice reports.
-func (j *job) takeEntry(e wire.Entry) {
+func (j answers) takeEntry(e wire.Entry) {
 	n := &j.needs
 	if n.overflow = n.overflow || len(n.entries) >= maxNeeded; n.overflow || j.ended {
 		return
@@ -50,7 +50,7 @@ func (j *job) indexing() schema.Indexing {
 	if j.onReplica() {
 		return schema.Indexing{}
 	}
-	if judge := j.server.judge.Load(); judge != nil && judge.catalog == j.Catalog && j.catalog == j.Catalog && !j.changedDDL {
+	if judge := j.server.judges.current.Load(); judge != nil && judge.catalog == j.Catalog && j.catalog == j.Catalog && !j.changedDDL {
 		return judge.indexing
 	}
 	return schema.Indexing{Exists: true, Deferred: true}
@@ -84,7 +84,7 @@ func (j *job) endWithEntries(end func()) {
 }
 
 // releaseCommit follows the notice by which a commit says that all its triggers have run.
-func (j *job) releaseCommit() { commitLock(j).open(j.secureEntries()) }
+func (j answers) releaseCommit() { commitLock(j.job).open(j.secureEntries()) }
 
 func commitLock(j *job) pauseLock { return pauseLock{j, schema.CommitPause(j.backend.PID())} }
 

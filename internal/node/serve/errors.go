@@ -78,7 +78,7 @@ func dependsOnSchema(code string) bool {
 }
 
 // takeError decides whose fault an error is.
-func (j *job) takeError(message backend.Message) {
+func (j answers) takeError(message backend.Message) {
 	e, label := decodeError(message), message.Label
 	fatal := e.SeverityUnlocalized != "ERROR"
 	if label < endPart && isPromoted(e) {
@@ -134,7 +134,7 @@ func (j *job) replaceBackend(reason string) {
 // dueToRecovery errs towards the primary, which gives the true answer, as long
 // as the router can still go there unseen. Later the transaction is a READ ONLY
 // block, in which a primary would refuse a write too.
-func (j *job) dueToRecovery(e *pgproto3.ErrorResponse) bool {
+func (j answers) dueToRecovery(e *pgproto3.ErrorResponse) bool {
 	switch e.Code {
 	case serializationFailure, deadlockDetected:
 		return true
@@ -145,7 +145,7 @@ func (j *job) dueToRecovery(e *pgproto3.ErrorResponse) bool {
 }
 
 // explain returns the application's error as the client should see it.
-func (j *job) explain(e *pgproto3.ErrorResponse, label backend.Label) *pgproto3.ErrorResponse {
+func (j answers) explain(e *pgproto3.ErrorResponse, label backend.Label) *pgproto3.ErrorResponse {
 	schema.Unmask(e)
 	e.Message = j.backend.Unname(e.Message)
 	switch label {

@@ -41,11 +41,11 @@ func (j *job) exchange(sync backend.Label) {
 	var message backend.Message
 	for err == nil && b.Pending() {
 		if message, err = b.Next(); err == nil {
-			j.take(message)
+			j.answers().take(message)
 		}
 	}
 	if err != nil {
-		j.lose(err, message.Label)
+		j.answers().lose(err, message.Label)
 	}
 }
 
@@ -62,7 +62,7 @@ func (j *job) askBackend(call schema.Call) string {
 	return j.value
 }
 
-func (j *job) take(message backend.Message) {
+func (j answers) take(message backend.Message) {
 	kind, label := message.Type(), message.Label
 	switch {
 	case kind == 'E':
@@ -107,12 +107,12 @@ func (j *job) take(message backend.Message) {
 	}
 }
 
-func (j *job) takeCheck(values []byte) {
+func (j answers) takeCheck(values []byte) {
 	values, j.shown, j.told = schema.CutTenure(values)
 	j.wrote = schema.Wrote(values)
 }
 
-func (j *job) show(message backend.Message) {
+func (j answers) show(message backend.Message) {
 	if cap(j.output)-len(j.output) < len(message.Bytes) { // and so for the rows that came with it
 		j.output = stepwise.Grow(j.output, len(message.Bytes)+j.backend.Buffered())
 	}
@@ -150,7 +150,7 @@ func (j *job) flush() {
 	j.output, j.settled, j.streamed = make([]byte, 0, min(len(j.output), partBytes)+outputBytes), 0, true
 }
 
-func (j *job) takeNotice(message backend.Message) {
+func (j answers) takeNotice(message backend.Message) {
 	notice := decodeError(message)
 	j.backend.Ending = j.backend.Ending || isShutdown(notice.Code)
 	if notice.Code == schema.NeedsEntry {
@@ -188,7 +188,7 @@ func (j *job) takeNotice(message backend.Message) {
 }
 
 // takeSetting passes on a change that the client's statements made.
-func (j *job) takeSetting(message backend.Message) {
+func (j answers) takeSetting(message backend.Message) {
 	j.show(message)
 	if name, _, _ := bytes.Cut(message.Body(), []byte{0}); shapesPlans(inert.Code{}.Without(inert.Folded), string(name)) {
 		j.mixPlans()
@@ -201,7 +201,7 @@ func (j *job) takeSetting(message backend.Message) {
 
 // lose handles a backend that can't be read any further. The job's answer waits
 // for returnBackend, so the backend has ended before the router hears of it.
-func (j *job) lose(err error, reached backend.Label) {
+func (j answers) lose(err error, reached backend.Label) {
 	j.retire = true
 	reason := cmp.Or(j.abortReason(), terse.Choose(j.backend.Crashed(err), wire.Crashed, "the connection to the shard's PostgreSQL was lost"))
 	j.backend.Terminate()

@@ -2,7 +2,7 @@ package serve
 
 // HasJudged reports whether the node has read a version of the catalog. Until then it takes its slowest paths.
 func (s *Server) HasJudged(catalog uint64) bool {
-	judge := s.judge.Load()
+	judge := s.judges.current.Load()
 	return judge != nil && judge.catalog == catalog
 }
 

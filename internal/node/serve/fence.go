@@ -11,15 +11,15 @@ import (
 const reasonFenced = "its session has moved to another router"
 
 // refuseFenced comes once the stream is listed with the request's tag. So either it sees a fence, or that sees the stream.
-func (j *job) refuseFenced() {
-	if j.server.fences.Bars(j.Request) {
+func (j arrival) refuseFenced() {
+	if j.server.resolver.fences.Bars(j.Request) {
 		j.refuse(wire.Aborted, reasonFenced)
 	}
 }
 
-func (s *Server) answerFence(ctx context.Context, call *wire.Fence) wire.Answer {
-	if now, _ := s.config.Seat.Current(); now.Primary != nil {
-		if answer, err := s.fence(ctx, now.Primary, call.Resolves); err == nil {
+func (r *resolver) answerFence(ctx context.Context, call *wire.Fence) wire.Answer {
+	if now, _ := r.server.config.Seat.Current(); now.Primary != nil {
+		if answer, err := r.fence(ctx, now.Primary, call.Resolves); err == nil {
 			return answer
 		}
 	}
@@ -27,14 +27,14 @@ func (s *Server) answerFence(ctx context.Context, call *wire.Fence) wire.Answer 
 }
 
 // fence says whether some commits of other routers were applied, once those that were not never can be (rule 12).
-func (s *Server) fence(ctx context.Context, primary duty.Primary, asked []wire.Resolve) (answer wire.Answer, err error) {
+func (r *resolver) fence(ctx context.Context, primary duty.Primary, asked []wire.Resolve) (answer wire.Answer, err error) {
 	seeds := map[wire.Seed]bool{}
 	for _, one := range asked {
 		seeds[one.Tag.Claim().Seed()] = true
-		s.fences.Add(one.Tag.Claim().Seed())
+		r.fences.Add(one.Tag.Claim().Seed())
 	}
-	s.publish()
-	open := slices.DeleteFunc(s.streams(), func(st *stream) bool {
+	r.server.publish()
+	open := slices.DeleteFunc(r.server.streams(), func(st *stream) bool {
 		st.mu.Lock()
 		defer st.mu.Unlock()
 		return st.lastTag == wire.Tag{} || !seeds[st.lastTag.Claim().Seed()]
@@ -53,7 +53,7 @@ func (s *Server) fence(ctx context.Context, primary duty.Primary, asked []wire.R
 		var found wire.Answer
 		var shape wire.Shape
 		if since := asked[i].Since; since != 0 && durable-min(since, durable) <= wire.MaxSearchBytes {
-			found, shape, err = s.searchTag(ctx, primary, &asked[i], durable)
+			found, shape, err = r.searchTag(ctx, primary, &asked[i], durable)
 		}
 		answer.Durable = max(answer.Durable, found.Durable)
 		answer.Findings = append(answer.Findings, wire.Finding{Fate: found.Fate, Shape: shape, Output: found.Output, Time: found.Time})

@@ -14,12 +14,12 @@ import (
 )
 
 // writtenHashes returns those whose rows a primary's request may write or lock.
-func (j *job) writtenHashes() (_ owners.Range, writes bool) {
+func (j arrival) writtenHashes() (_ owners.Range, writes bool) {
 	flags := flagsOf(j.Steps)
 	switch {
 	case !j.ok() || len(j.Steps) == 0 || j.duty.Primary == nil || j.onReplica() || j.peer == nil,
 		flags&wire.Maintenance != 0 || j.commits.LocksSession(j.Request),
-		flags&wire.Writes == 0 && j.Routing.Use&owners.Locking == 0 && (j.OnlyReads || j.server.allSteps(j.Request, (*inert.Judge).Inert)):
+		flags&wire.Writes == 0 && j.Routing.Use&owners.Locking == 0 && (j.OnlyReads || j.server.judges.allSteps(j.Request, (*inert.Judge).Inert)):
 		return owners.Range{}, false
 	case j.Routing.Use&owners.Whichever != 0 || j.mayComputeKeys():
 		return owners.All, true
@@ -28,17 +28,17 @@ func (j *job) writtenHashes() (_ owners.Range, writes bool) {
 }
 
 // mayComputeKeys is true if the request may run code that writes other keys of this shard than it names.
-func (j *job) mayComputeKeys() bool {
-	if j.server.isTame(j.Request) {
+func (j arrival) mayComputeKeys() bool {
+	if j.server.judges.isTame(j.Request) {
 		return false
 	}
 	statements := *j.Request // but a SAVEPOINT and its like
 	statements.Steps = slices.DeleteFunc(slices.Clone(j.Steps), func(step wire.Step) bool { return step.Flags&wire.NoSnapshot != 0 })
-	return !j.server.isTame(&statements)
+	return !j.server.judges.isTame(&statements)
 }
 
 // awaitHold only spares a held request a backend. It leaves a cancel or a timeout to passHold.
-func (j *job) awaitHold() {
+func (j arrival) awaitHold() {
 	rows := &j.server.moves.Rows
 	if j.onReplica() || j.open.Joins || rows.Ahead(owners.All) == nil {
 		return
@@ -49,7 +49,7 @@ func (j *job) awaitHold() {
 }
 
 // passHold lets a request write only where no step is past its copy, and keeps steps from there until the stream ends (rule 30).
-func (j *job) passHold() {
+func (j arrival) passHold() {
 	hashes, writes := j.writtenHashes()
 	if writes && !j.commits.Joined() {
 		j.refuse(wire.Aborted, "its first request failed before it could begin")
@@ -73,27 +73,27 @@ func (st *stream) EndForStep() {
 }
 
 // answerPastHold answers a call about entries, whose routing is checked only after its wait.
-func (s *Server) answerPastHold(ctx context.Context, d *duty.Duty, call *wire.Call) (wire.Answer, error) {
+func (k *keeper) answerPastHold(ctx context.Context, d *duty.Duty, call *wire.Call) (wire.Answer, error) {
 	if d.Primary != nil {
 		var writer holds.Writer
-		defer s.moves.Entries.Leave(&writer)
-		if err := s.passEntriesHold(ctx, d, call, &writer); err != nil {
+		defer k.server.moves.Entries.Leave(&writer)
+		if err := k.passEntriesHold(ctx, d, call, &writer); err != nil {
 			return wire.Answer{}, err
 		}
 	}
-	return s.answerRouted(d, call, func() (wire.Answer, error) { return s.answerIndexCall(ctx, d, call) })
+	return k.answerRouted(d, call, func() (wire.Answer, error) { return k.answerIndexCall(ctx, d, call) })
 }
 
 // passEntriesHold is passHold for such a call. A search waits only for a prepared part.
-func (s *Server) passEntriesHold(ctx context.Context, d *duty.Duty, call *wire.Call, writer *holds.Writer) error {
-	order, err := s.orderOf(d)
+func (k *keeper) passEntriesHold(ctx context.Context, d *duty.Duty, call *wire.Call, writer *holds.Writer) error {
+	order, err := k.server.orderOf(d)
 	if err != nil {
 		return err
 	}
 	for hashes := entryHashes(call); ; {
 		var next <-chan struct{}
 		if call.FindEntries == nil {
-			next = s.moves.Entries.Enter(writer, hashes...)
+			next = k.server.moves.Entries.Enter(writer, hashes...)
 		}
 		if next == nil {
 			next = order.StepAhead(hashes...)

@@ -68,7 +68,7 @@ func (s *Server) abortIdlers() error {
 		return nil
 	}
 	now, _ := s.config.Seat.Current()
-	blockers, err := s.readBlockers(now)
+	blockers, err := s.waits.readBlockers(now)
 	if err != nil {
 		return err
 	}

@@ -19,21 +19,21 @@ type lineage struct {
 }
 
 // readLineage returns the catalog version that PostgreSQL has, durable or not.
-func (s *Server) readLineage(ctx context.Context, conn *pgconn.PgConn, d *duty.Duty) (uint64, error) {
+func (c *catalogs) readLineage(ctx context.Context, conn *pgconn.PgConn, d *duty.Duty) (uint64, error) {
 	version, err := schema.ReadVersion(ctx, conn)
-	if known := s.lineage.Load(); err != nil || known != nil && known.run == d.Postgres && known.Version >= version {
+	if known := c.lineage.Load(); err != nil || known != nil && known.run == d.Postgres && known.Version >= version {
 		return version, err
 	}
 	read, err := schema.ReadLineage(ctx, conn)
 	if err == nil {
-		s.lineage.Store(&lineage{d.Postgres, read})
+		c.lineage.Store(&lineage{d.Postgres, read})
 	}
 	return version, err
 }
 
 // oldestFor is the oldest version of the catalog whose backends can serve this one.
-func (s *Server) oldestFor(d *duty.Duty, catalog uint64) uint64 {
-	if known := s.lineage.Load(); known != nil && known.run == d.Postgres && known.Version >= catalog {
+func (c *catalogs) oldestFor(d *duty.Duty, catalog uint64) uint64 {
+	if known := c.lineage.Load(); known != nil && known.run == d.Postgres && known.Version >= catalog {
 		return min(known.Since, catalog)
 	}
 	return catalog

@@ -20,9 +20,9 @@ const (
 )
 
 // sampleLocks marks each stream that it finds waiting for a lock.
-func (s *Server) sampleLocks(ctx context.Context) {
+func (w *lockWaits) sampleLocks(ctx context.Context) {
 	for ticks := pulse.NewTicker(ctx, lockInterval).C; chans.Await(ctx, ticks); {
-		for st, began := range s.findLocked() {
+		for st, began := range w.findLocked() {
 			st.mu.Lock()
 			if st.running != nil && st.locked == 0 && st.sent <= began+waits.Moment(slowEnough) {
 				st.locked = max(began, st.sent)
@@ -43,13 +43,13 @@ func (st *stream) countLock() {
 }
 
 // findLocked returns the streams that wait for a lock now, and when each began to.
-func (s *Server) findLocked() map[*stream]waits.Moment {
-	now, _ := s.config.Seat.Current()
-	if now.Primary == nil || s.meters.postgres.Open() == 0 {
+func (w *lockWaits) findLocked() map[*stream]waits.Moment {
+	now, _ := w.server.config.Seat.Current()
+	if now.Primary == nil || w.server.meters.postgres.Open() == 0 {
 		return nil
 	}
 	running, slow := map[int]*stream{}, false
-	for _, st := range s.streams() {
+	for _, st := range w.server.streams() {
 		st.mu.Lock()
 		if st.running != nil {
 			running[st.running.PID()] = st
@@ -60,7 +60,7 @@ func (s *Server) findLocked() map[*stream]waits.Moment {
 	if !slow {
 		return nil
 	}
-	locked, err := withOwn(s.own, now, func(ctx context.Context, conn *pgconn.PgConn) (map[*stream]waits.Moment, error) {
+	locked, err := withOwn(w.server.own, now, func(ctx context.Context, conn *pgconn.PgConn) (map[*stream]waits.Moment, error) {
 		result := conn.ExecParams(ctx, `
 			SELECT pid, pg_catalog.date_part('epoch', pg_catalog.clock_timestamp() - waitstart)
 			FROM pg_catalog.pg_locks WHERE waitstart IS NOT NULL`, nil, nil, nil, nil).Read()
@@ -75,7 +75,7 @@ func (s *Server) findLocked() map[*stream]waits.Moment {
 		return locked, result.Err
 	})
 	if err != nil {
-		s.config.Log.Debug("cannot sample the waits for locks", "err", err)
+		w.server.config.Log.Debug("cannot sample the waits for locks", "err", err)
 	}
 	return locked
 }

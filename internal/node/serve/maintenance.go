@@ -13,7 +13,7 @@ import (
 // confineMaintenance comes before VACUUM and its like. They run the functions of indexes, and commit
 // with no seal. But they work in read-only transactions, where those functions can change nothing.
 // Only the creation or the drop of an index does not, so a build confines itself once it has begun.
-func (j *job) confineMaintenance() {
+func (j queuing) confineMaintenance() {
 	for i := range j.Steps {
 		if j.vetMaintenance(j.Steps[i].SQL); !j.ok() {
 			return

@@ -16,19 +16,22 @@ import (
 	"zoneproof/internal/wire"
 )
 
-func (s *Server) readHistory(d *duty.Duty, known *owners.History) (*owners.History, error) {
-	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*owners.History, error) {
+// mapKeeper reads the shard's map, and answers the calls about it (rules 29 and 35).
+type mapKeeper struct{ server *Server }
+
+func (m *mapKeeper) readHistory(d *duty.Duty, known *owners.History) (*owners.History, error) {
+	return withOwn(m.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*owners.History, error) {
 		return schema.ReadHistory(ctx, conn, known)
 	})
 }
 
-func (s *Server) pollTenure(d *duty.Duty) error {
-	if endOf(d) == nil || !s.migrated(d) {
+func (m *mapKeeper) pollTenure(d *duty.Duty) error {
+	if endOf(d) == nil || !m.server.migration.migrated(d) {
 		return nil
 	}
-	history, err := s.tenures.Current(d, &owners.Rows{})
+	history, err := m.server.tenures.Current(d, &owners.Rows{})
 	if err == nil && history.Waits { // which an operator may have ended
-		_, err = s.tenures.Read(d)
+		_, err = m.server.tenures.Read(d)
 	}
 	return err
 }
@@ -56,16 +59,16 @@ func isMapCall(call *wire.Call) bool {
 	return call.LearnMap != nil || call.ReadMap != nil || call.AdoptMap != nil || call.TrustMap != nil || call.ExpectSteps != nil
 }
 
-func (s *Server) answerMapCall(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
+func (m *mapKeeper) answerMapCall(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
 	switch {
 	case call.AdoptMap != nil:
-		if answer.Fate, err = s.adoptMap(d, call.AdoptMap); err != nil && call.AdoptMap.Lost != nil && transfer.Lasts(err) {
+		if answer.Fate, err = m.adoptMap(d, call.AdoptMap); err != nil && call.AdoptMap.Lost != nil && transfer.Lasts(err) {
 			return verdict(err), nil // which an operator may have to mend
 		}
 	case call.TrustMap != nil:
-		err = s.trustMap(d, call.TrustMap)
+		err = m.trustMap(d, call.TrustMap)
 	default:
-		answer.OwnMap, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*wire.OwnMap, error) {
+		answer.OwnMap, err = withOwn(m.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*wire.OwnMap, error) {
 			switch {
 			case call.LearnMap != nil:
 				return nil, schema.LearnMap(ctx, conn, call.LearnMap.Holdings)
@@ -81,27 +84,27 @@ func (s *Server) answerMapCall(ctx context.Context, d *duty.Duty, call *wire.Cal
 	return answer, err
 }
 
-func (s *Server) trustMap(d *duty.Duty, call *wire.TrustMap) error {
+func (m *mapKeeper) trustMap(d *duty.Duty, call *wire.TrustMap) error {
 	if call.Epoch != d.Status.Epoch || call.Vouch != d.Status.Vouch {
 		return nil
 	}
-	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (any, error) { return nil, schema.TrustMap(ctx, conn) })
+	_, err := withOwn(m.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (any, error) { return nil, schema.TrustMap(ctx, conn) })
 	if err == nil {
-		_, err = s.tenures.Read(d)
+		_, err = m.server.tenures.Read(d)
 	}
 	return err
 }
 
-func (s *Server) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, err error) {
+func (m *mapKeeper) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, err error) {
 	connect := func(ctx context.Context, settings map[string]string) (*pgconn.PgConn, error) {
-		return s.config.Postgres.Connect(ctx, postgres.Superuser, settings)
+		return m.server.config.Postgres.Connect(ctx, postgres.Superuser, settings)
 	}
-	order, err := s.orderOf(d)
+	order, err := m.server.orderOf(d)
 	if err != nil {
 		return fate, err
 	}
 	commit := order.Unsettle(&footprint.Everything)
-	err = s.tenures.Commit(d, "a vouch", owners.All, func() (err error) {
+	err = m.server.tenures.Commit(d, "a vouch", owners.All, func() (err error) {
 		fate, err = transfer.Adopt(d.Postgres, connect, call)
 		return err
 	})
@@ -111,9 +114,9 @@ func (s *Server) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, er
 	return fate, err
 }
 
-func (s *Server) listGiven(call *wire.ListGiven) wire.Answer {
-	now, _ := s.config.Seat.Current()
-	given, err := withOwn(s.own, now, func(ctx context.Context, conn *pgconn.PgConn) (*wire.Given, error) {
+func (m *mapKeeper) listGiven(call *wire.ListGiven) wire.Answer {
+	now, _ := m.server.config.Seat.Current()
+	given, err := withOwn(m.server.own, now, func(ctx context.Context, conn *pgconn.PgConn) (*wire.Given, error) {
 		return schema.ListGiven(ctx, conn, call)
 	})
 	return wire.Answer{Given: given, Unavailable: err != nil}

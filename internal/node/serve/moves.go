@@ -38,7 +38,7 @@ func (p *peer) answerJoin(link context.Context, call *wire.JoinCall) wire.Answer
 func (p *peer) answerMoving(link context.Context, passesGate bool, ask func(moving) *wire.Moved) wire.Answer {
 	s := p.server
 	d, _ := s.config.Seat.Current()
-	if d.Primary == nil || !s.migrated(d) || s.door.Held() {
+	if d.Primary == nil || !s.migration.migrated(d) || s.door.Held() {
 		return wire.Answer{Unavailable: true}
 	}
 	order, err := s.orderOf(d)
@@ -56,11 +56,11 @@ func (p *peer) answerMoving(link context.Context, passesGate bool, ask func(movi
 }
 
 // findMove has a new primary tell routers of a move that is under way.
-func (s *Server) findMove(d *duty.Duty) error {
-	if d.Primary == nil || !s.migrated(d) {
+func (m *mapKeeper) findMove(d *duty.Duty) error {
+	if d.Primary == nil || !m.server.migration.migrated(d) {
 		return nil
 	}
-	return s.moves.Inherit(stored{s, d}, d.Primary.Epoch())
+	return m.server.moves.Inherit(stored{m.server, d}, d.Primary.Epoch())
 }
 
 // stored is a primary as a transfer.Store.

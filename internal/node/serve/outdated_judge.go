@@ -37,29 +37,29 @@ func (r *judgeRest) lasts(now time.Time) bool {
 func (r *judgeRest) miss() bool { return r.misses.Add(1) == urgentMisses }
 
 // keepJudge takes the old one, if DDL has overtaken a load.
-func (s *Server) keepJudge(latest *judge, rest *judgeRest) {
+func (js *judges) keepJudge(latest *judge, rest *judgeRest) {
 	if latest == nil {
 		return
 	}
 	resting := *latest
 	resting.rest = rest
-	if s.judge.Store(&resting); rest.lasts(time.Now()) {
-		time.AfterFunc(time.Until(rest.until), s.kick)
+	if js.current.Store(&resting); rest.lasts(time.Now()) {
+		time.AfterFunc(time.Until(rest.until), js.server.kick)
 	}
 }
 
 // announceDDL follows DDL that has committed on this shard alone.
-func (s *Server) announceDDL(d *duty.Duty) {
-	if s.pollVersion(d.Postgres, d) != nil {
-		s.kick()
+func (js *judges) announceDDL(d *duty.Duty) {
+	if js.server.catalogs.pollVersion(d.Postgres, d) != nil {
+		js.server.kick()
 	}
-	s.awaitJudge(d)
+	js.awaitJudge(d)
 }
 
 // awaitJudge comes before DDL is acknowledged, and after its locks are freed. On a small
 // schema, what its client sends next can then take the quick paths.
-func (s *Server) awaitJudge(d *duty.Duty) {
-	if old := s.judge.Load(); old == nil || old.rest.until.IsZero() {
-		_ = s.loadJudge(d) // upkeep tries again
+func (js *judges) awaitJudge(d *duty.Duty) {
+	if old := js.current.Load(); old == nil || old.rest.until.IsZero() {
+		_ = js.loadJudge(d) // upkeep tries again
 	}
 }

@@ -15,7 +15,7 @@ func countOwed(steps []wire.Step) int {
 }
 
 // shield holds cancels back until PostgreSQL has run what is queued so far.
-func (j *job) shield() {
+func (j queuing) shield() {
 	j.backend.ClosePortal(owedPart, j.backend.OwnPortal())
 	j.backend.Flush()
 	j.mu.Lock()
@@ -23,7 +23,7 @@ func (j *job) shield() {
 	j.shielded = true
 }
 
-func (j *job) unshield() {
+func (j answers) unshield() {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.shielded = false

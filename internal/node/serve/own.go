@@ -147,5 +147,7 @@ func hangUp(conn *pgconn.PgConn) { _ = conn.Close(context.Background()) }
 
 // readVersion returns the catalog version that PostgreSQL has, durable or not.
 func (s *Server) readVersion(d *duty.Duty) (uint64, error) {
-	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) { return s.readLineage(ctx, conn, d) })
+	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+		return s.catalogs.readLineage(ctx, conn, d)
+	})
 }

@@ -22,7 +22,7 @@ func TestOwnWorkThatOutgrowsItsTimeStillEnds(t *testing.T) {
 	defer s.own.close()
 	s.own.timeout = 100 * time.Millisecond
 
-	read, err := s.readCatalog(d)
+	read, err := (&catalogs{server: s}).readCatalog(d)
 	require.NoError(t, err)
 	require.EqualValues(t, 7, read.Version)
 

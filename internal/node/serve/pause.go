@@ -234,7 +234,7 @@ func (p *pausing) awaitTurn(lock pauseLock, idle, again bool) (goOn bool) {
 
 // outlastForTriggers ends a pause. Another shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
 func (j *job) outlastForTriggers() bool {
-	return j.onReplica() || j.outlast(j.commits.Rearrive(j.Request), false)
+	return j.onReplica() || j.arrival().outlast(j.commits.Rearrive(j.Request), false)
 }
 
 // ask sends a reply that a Resume answers, and reports whether that said to go on. If none

@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,16 +29,23 @@ type judge struct {
 	rest     *judgeRest
 }
 
+// judges has the judge of the latest catalog that it has read, and puts requests to it.
+type judges struct {
+	server  *Server
+	current atomic.Pointer[judge]
+	loading sync.Mutex
+}
+
 // loadJudge brings the judge up to the durable catalog. Until then, reads take
 // the path of all other requests.
-func (s *Server) loadJudge(d *duty.Duty) error {
-	s.loadingJudge.Lock()
-	defer s.loadingJudge.Unlock()
-	durable, current := s.version.Load(), s.judge.Load()
+func (js *judges) loadJudge(d *duty.Duty) error {
+	js.loading.Lock()
+	defer js.loading.Unlock()
+	durable, current := js.server.version.Load(), js.current.Load()
 	if endOf(d) == nil || durable == 0 || current != nil && (current.catalog == durable || current.rest.lasts(time.Now())) {
 		return nil
 	}
-	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
+	_, err := withOwn(js.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
 		before, err := schema.ReadVersion(ctx, conn)
 		if err != nil || before != durable {
 			return struct{}{}, err
@@ -65,37 +74,37 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 		if err == nil && after == durable {
 			current = &judge{loaded, code, indexing, drawing, linked, durable, nil}
 		}
-		s.keepJudge(current, restAfterLoad(tables, time.Now()))
+		js.keepJudge(current, restAfterLoad(tables, time.Now()))
 		return struct{}{}, err
 	})
 	return err
 }
 
 // isInert reports whether a stream's first request is a whole transaction of inert reads.
-func (s *Server) isInert(r *wire.Request) bool {
+func (js *judges) isInert(r *wire.Request) bool {
 	whole := r.Open.Begin == "" && (r.End == wire.Commit || r.End == wire.Rollback)
-	return whole && flagsOf(r.Steps) == 0 && s.allSteps(r, (*inert.Judge).Inert)
+	return whole && flagsOf(r.Steps) == 0 && js.allSteps(r, (*inert.Judge).Inert)
 }
 
 // isTimeless reports whether the one statement of an inert request reads no clock.
-func (s *Server) isTimeless(r *wire.Request) bool {
-	return s.allSteps(r, func(j *inert.Judge, sql string) bool { return j.Timeless(sql, r.Steps[0].Values) })
+func (js *judges) isTimeless(r *wire.Request) bool {
+	return js.allSteps(r, func(j *inert.Judge, sql string) bool { return j.Timeless(sql, r.Steps[0].Values) })
 }
 
 // isTame reports whether a request can leave nothing in its session.
-func (s *Server) isTame(r *wire.Request) bool {
-	code, _ := s.codeOf(r.Catalog)
+func (js *judges) isTame(r *wire.Request) bool {
+	code, _ := js.codeOf(r.Catalog)
 	tame := func(j *inert.Judge, sql string) bool {
 		return setsHarmlessly(code, sql) || j.Tame(sql) || lockStep.MatchString(sql)
 	}
-	return len(r.Steps) == 0 || (flagsOf(r.Steps)&^(wire.PlainWrite|wire.NoSnapshot) == 0 && s.allSteps(r, tame))
+	return len(r.Steps) == 0 || (flagsOf(r.Steps)&^(wire.PlainWrite|wire.NoSnapshot) == 0 && js.allSteps(r, tame))
 }
 
-func (s *Server) allSteps(r *wire.Request, pass func(*inert.Judge, string) bool) bool {
-	judge := s.judge.Load()
+func (js *judges) allSteps(r *wire.Request, pass func(*inert.Judge, string) bool) bool {
+	judge := js.current.Load()
 	if judge == nil || judge.catalog != r.Catalog {
 		if judge != nil && r.Open != nil && judge.rest.miss() {
-			s.kick()
+			js.server.kick()
 		}
 		return false
 	}
@@ -111,8 +120,8 @@ func (s *Server) allSteps(r *wire.Request, pass func(*inert.Judge, string) bool)
 
 // read runs inert steps, whose transaction the Sync ends.
 func (j *job) read() {
-	j.queueSnapshot()
-	j.queueSteps()
+	j.queuing().queueSnapshot()
+	j.queuing().queueSteps()
 	check := schema.Check(j.Catalog)
 	check.SQL = checkReadSQL
 	j.queueOwn(readPart, "", j.askingTenure(check))

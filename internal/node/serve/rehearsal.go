@@ -92,17 +92,17 @@ func (r *rehearsals) round(ctx context.Context, d *duty.Duty, room int) error {
 	}
 	spec := s.idleSpec(d)
 	// Routers read the catalog again when shard 0 has a new primary, and a node's first reading takes 100 ms.
-	if known := s.catalog.Load(); known == nil || known.Version != spec.Catalog {
-		if _, err := s.currentCatalog(ctx, d); err != nil {
+	if known := s.catalogs.durable.Load(); known == nil || known.Version != spec.Catalog {
+		if _, err := s.catalogs.currentCatalog(ctx, d); err != nil {
 			return err
 		}
 	}
 	// A round that came before the catalog was judged has passed every statement over.
-	if judge := s.judge.Load(); judge != nil && judge.catalog != r.judged {
+	if judge := s.judges.current.Load(); judge != nil && judge.catalog != r.judged {
 		r.judged = judge.catalog
 		r.keeper.Repeat()
 	}
-	key, err := s.loadKey(d)
+	key, err := s.migration.loadKey(d)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (r *rehearsals) likelyRoles() []string {
 	}
 	names := r.server.roles.latest()
 	if len(names) == 0 {
-		for _, role := range r.server.catalog.Load().Roles {
+		for _, role := range r.server.catalogs.durable.Load().Roles {
 			names = append(names, role.Name)
 		}
 	}
@@ -134,7 +134,7 @@ func (r *rehearsals) likelyRoles() []string {
 // The checks on either side fail unless the catalog was the one by which the statement is tame.
 func (r *rehearsals) rehearse(b *backend.Conn, statements []warmth.Statement, key *schema.Key, catalog uint64) bool {
 	idle := session{backend: b}
-	_, judge := r.server.codeOf(catalog)
+	_, judge := r.server.judges.codeOf(catalog)
 	check := func() {
 		idle.queueOwn(ownPart, "", schema.CheckExact(catalog))
 		b.Sync(ownPart)

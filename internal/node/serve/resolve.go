@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/node/serve/fence"
+
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
@@ -19,28 +21,35 @@ const (
 	maxIndexedOutputBytes = 64 << 20
 )
 
+// resolver tells whether commits were applied, and keeps out those that it has said were not (rule 12).
+type resolver struct {
+	server *Server
+	tags   tagIndex
+	fences fence.Set
+}
+
 // resolve says whether a tagged commit was applied (rule 12). The attempt's
 // backend has ended, by the rules of wire.Hello and wire.InDoubt, so its commit
 // record is either below the position at which the gate opens, or nowhere.
-func (s *Server) resolve(ctx context.Context, primary duty.Primary, request *wire.Resolve) (wire.Answer, error) {
+func (r *resolver) resolve(ctx context.Context, primary duty.Primary, request *wire.Resolve) (wire.Answer, error) {
 	durable, err := duty.Wait(ctx, primary)
 	if err != nil {
 		return wire.Answer{}, err
 	}
-	answer, _, err := s.searchTag(ctx, primary, request, durable)
+	answer, _, err := r.searchTag(ctx, primary, request, durable)
 	return answer, err
 }
 
 // searchTag reads the WAL up to a durable position. It also returns the shape of the last tag that the transaction has.
-func (s *Server) searchTag(ctx context.Context, primary duty.Primary, request *wire.Resolve, durable wal.LSN) (_ wire.Answer, none wire.Shape, _ error) {
-	found, err := s.tags.find(ctx, primary, request.Tag, stretch{min(request.Since, durable), durable})
+func (r *resolver) searchTag(ctx context.Context, primary duty.Primary, request *wire.Resolve, durable wal.LSN) (_ wire.Answer, none wire.Shape, _ error) {
+	found, err := r.tags.find(ctx, primary, request.Tag, stretch{min(request.Since, durable), durable})
 	switch {
 	case chans.Closed(primary.Done()):
 		return wire.Answer{}, none, duty.ErrEnded
 	case ctx.Err() != nil:
 		return wire.Answer{}, none, ctx.Err()
 	case err != nil:
-		s.config.Log.Warn("cannot tell whether a commit was applied", "since", request.Since, "err", err)
+		r.server.config.Log.Warn("cannot tell whether a commit was applied", "since", request.Since, "err", err)
 		return wire.Answer{Fate: wire.Unknown}, none, nil
 	case found.committed:
 		return wire.Answer{Fate: wire.Applied, Output: found.output, Time: found.time, Durable: max(durable, found.in.to)}, found.shape, nil

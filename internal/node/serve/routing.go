@@ -32,20 +32,20 @@ type routed struct {
 }
 
 // finishAndFollow answers the call Finish, whose part may be a step's.
-func (s *Server) finishAndFollow(ctx context.Context, d *duty.Duty, decision wire.Decision) (durable wal.LSN, err error) {
+func (f *finisher) finishAndFollow(ctx context.Context, d *duty.Duty, decision wire.Decision) (durable wal.LSN, err error) {
 	slice, isStep := wire.SliceOf(decision.GID)
 	if !isStep || !decision.Commit {
-		return s.finish(ctx, d, decision)
+		return f.finish(ctx, d, decision)
 	}
-	err = s.tenures.Commit(d, decision.GID, slice, func() (err error) {
-		durable, err = s.finish(ctx, d, decision)
+	err = f.server.tenures.Commit(d, decision.GID, slice, func() (err error) {
+		durable, err = f.finish(ctx, d, decision)
 		return err
 	})
 	return durable, err
 }
 
 // checkRouting comes after all of a request's waits, and just before it runs.
-func (j *job) checkRouting() {
+func (j routing) checkRouting() {
 	if !j.ok() {
 		return
 	}
@@ -76,7 +76,7 @@ func (j *job) checkRouting() {
 }
 
 // awaitStep reports whether it is worth looking again for a step that a router has heard of first.
-func (j *job) awaitStep(tries int) bool {
+func (j routing) awaitStep(tries int) bool {
 	const pause = 2 * time.Millisecond
 	if tries > 0 && (j.peer == nil || time.Duration(tries)*pause > replayPatience) {
 		return false
@@ -85,7 +85,7 @@ func (j *job) awaitStep(tries int) bool {
 	return true
 }
 
-func (j *job) heed(verdict tenure.Verdict) {
+func (j routing) heed(verdict tenure.Verdict) {
 	switch {
 	case verdict == tenure.Sound && !j.opensForStranger():
 	case verdict == tenure.Doubted && flagsOf(j.Steps)&wire.DDL != 0: // which may be what lets the shard delete its rows
@@ -107,7 +107,7 @@ func (j *job) heed(verdict tenure.Verdict) {
 }
 
 // opensForStranger is true if one key has chosen this shard, which doesn't own it. No right map does that.
-func (j *job) opensForStranger() bool {
+func (j routing) opensForStranger() bool {
 	key := j.open.Key
 	byKey := j.Routing.Hashes == owners.Only(key)
 	return j.first && j.open.Scope == wire.OneKey && j.Routing.Use&owners.Named != 0 && byKey && !j.history.Owns(key)
@@ -122,7 +122,7 @@ func (j *job) askingTenure(check schema.Call) schema.Call {
 }
 
 // recheckRouting follows a request's steps, whose snapshots a step may have overtaken. None overtakes a write (rule 30).
-func (j *job) recheckRouting() {
+func (j routing) recheckRouting() {
 	before := j.history
 	if before == nil || j.refusal != nil || j.mayEnd && !j.onReplica() && (j.wrote || !j.ended) || j.told && j.ok() && j.shown <= before.Tenure() {
 		return
@@ -143,7 +143,7 @@ func (j *job) recheckRouting() {
 }
 
 // metStep reports whether the shard's tenure was, or has become, another than the job's router knew.
-func (j *job) metStep() bool {
+func (j routing) metStep() bool {
 	return j.history != nil && (j.history.Tenure() != j.Routing.Tenure || j.history != j.server.tenures.Known(j.duty))
 }
 
@@ -151,15 +151,15 @@ func (j *job) metStep() bool {
 func (j *job) ownsHash(hash uint64) bool { return j.history != nil && j.history.Owns(hash) }
 
 // answerRouted surrounds a call about the entries that the shard keeps.
-func (s *Server) answerRouted(d *duty.Duty, call *wire.Call, answer func() (wire.Answer, error)) (wire.Answer, error) {
-	if endOf(d) == nil || !s.migrated(d) {
+func (k *keeper) answerRouted(d *duty.Duty, call *wire.Call, answer func() (wire.Answer, error)) (wire.Answer, error) {
+	if endOf(d) == nil || !k.server.migration.migrated(d) {
 		return wire.Answer{}, duty.ErrEnded
 	}
 	r, misrouted := call.Routing(), wire.Answer{Misrouted: true, Error: "the shard's entries have moved"}
-	before := s.tenures.Known(d)
+	before := k.server.tenures.Known(d)
 	var err error
-	if before == nil || d.Primary != nil || r.Tenure > before.Tenure() || !s.tenures.HasFollowed(d) {
-		if before, err = s.tenures.Current(d, &r.Rows); err != nil {
+	if before == nil || d.Primary != nil || r.Tenure > before.Tenure() || !k.server.tenures.HasFollowed(d) {
+		if before, err = k.server.tenures.Current(d, &r.Rows); err != nil {
 			return wire.Answer{}, err
 		}
 	}
@@ -170,7 +170,7 @@ func (s *Server) answerRouted(d *duty.Duty, call *wire.Call, answer func() (wire
 	if err != nil || given.Found != nil && given.Found.Shown <= before.Tenure() {
 		return given, err
 	}
-	after, err := s.tenures.Current(d, &r.Rows)
+	after, err := k.server.tenures.Current(d, &r.Rows)
 	if err == nil && after.Moved(&r.Rows, before.Tenure()) {
 		return misrouted, nil
 	}

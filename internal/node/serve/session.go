@@ -109,10 +109,10 @@ func identifyCustoms(settings []wire.Setting) (id uint64) {
 // takeBackend starts the session. A fresh backend is one that has never been used.
 func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 	s := st.server
-	if st.key, err = s.loadKey(st.duty); err != nil {
+	if st.key, err = s.migration.loadKey(st.duty); err != nil {
 		return err
 	}
-	code, _ := s.codeOf(catalog)
+	code, _ := s.judges.codeOf(catalog)
 	st.session = session{
 		settings: st.open.Settings, settingsID: identify(st.open.Settings),
 		catalog: catalog, distrusted: s.roles.use(st.open.Role), hidden: code.Has(inert.Declared), steadyAtStart: s.steady.proof.Load(),

@@ -30,8 +30,8 @@ func (s *settling) arrive(server *Server, primary duty.Primary, r *wire.Request)
 		return
 	}
 	flags := flagsOf(r.Steps)
-	s.mayWrite = s.mayWrite || flags != 0 || !server.allSteps(r, (*inert.Judge).Inert)
-	s.strays = s.strays || flags&^wire.Writes != 0 || !server.allSteps(r, (*inert.Judge).KeepsToKeys)
+	s.mayWrite = s.mayWrite || flags != 0 || !server.judges.allSteps(r, (*inert.Judge).Inert)
+	s.strays = s.strays || flags&^wire.Writes != 0 || !server.judges.allSteps(r, (*inert.Judge).KeepsToKeys)
 	if s.ticket = 0; !s.strays && !s.mayWrite && r.Footprint.OnlyKeys() {
 		s.ticket, s.primary = primary.Ask(), primary
 	}
@@ -50,7 +50,7 @@ func (s *settling) beforeRun(j *job) {
 		return
 	}
 	rows, earlier := *j.commits.Used(), s.commit // a misrouted commit is sent again
-	if rows.Add(&j.Footprint); earlier != nil || j.needsReset || !j.server.isTame(j.Request) {
+	if rows.Add(&j.Footprint); earlier != nil || j.needsReset || !j.server.judges.isTame(j.Request) {
 		rows = footprint.Everything
 	}
 	s.commit = order.Unsettle(&rows)

@@ -22,7 +22,7 @@ func (s *Server) publishLocked() {
 	status := now.Status
 	status.Handover = s.door.Held()
 	status.Admitting = status.Admitting && !status.Handover
-	if s.awaitsMigration(now) {
+	if s.migration.awaitsMigration(now) {
 		status.Admitting, status.Fresh = false, false
 	} else {
 		status.Revision = schema.Revision
@@ -33,9 +33,9 @@ func (s *Server) publishLocked() {
 	}
 	if now.Primary != nil {
 		status.DoubtsMap, status.AwaitsMap = s.announced.Doubted, s.announced.Waits
-		status.Unindexed = s.unindexed(now)
+		status.Unindexed = s.indexes.unindexed(now)
 		status.Orphans, status.Leftovers, status.LeastCatalog = s.orphans, s.leftovers, s.leastAsked
-		status.Fences, status.Moving = s.fences.Generation(), s.moves.Unfinished()
+		status.Fences, status.Moving = s.resolver.fences.Generation(), s.moves.Unfinished()
 	}
 	if reflect.DeepEqual(status, s.status) {
 		return

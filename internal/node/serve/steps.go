@@ -16,7 +16,7 @@ var keepsSettings = regexp.MustCompile(`(?i)^\s*(savepoint|release|rollback|lock
 // queueSteps adds the client's messages to the pipeline. It reports whether the
 // transaction can be checked afterwards, which takes a snapshot and fails in a
 // failed transaction.
-func (j *job) queueSteps() (checkable bool) {
+func (j queuing) queueSteps() (checkable bool) {
 	b, owed := j.backend, countOwed(j.Steps)
 	for i := range j.Steps {
 		step := &j.Steps[i]
@@ -60,7 +60,7 @@ func (j *job) queueSteps() (checkable bool) {
 	return checkable
 }
 
-func (j *job) queueQuery(step *wire.Step) {
+func (j queuing) queueQuery(step *wire.Step) {
 	b, named := j.backend, step.Portal != ""
 	if named { // one that failed keeps its name until the rollback, which may be this step
 		b.ClosePortal(quietPart, step.Portal)
@@ -74,7 +74,7 @@ func (j *job) queueQuery(step *wire.Step) {
 }
 
 // queueExtraChecks covers what the check of the request's own version would miss.
-func (j *job) queueExtraChecks() {
+func (j queuing) queueExtraChecks() {
 	portal := j.backend.OwnPortal()
 	if j.dynamic || mayFreeLocks(j.Steps) {
 		j.queueOwn(guardPart, portal, schema.CheckExact(j.Catalog))
@@ -102,7 +102,7 @@ func mayFreeLocks(steps []wire.Step) bool {
 
 // prepare returns the name of a step's statement. A Query carries its values in
 // its text, so it would only crowd the cache.
-func (j *job) prepare(step *wire.Step) string {
+func (j queuing) prepare(step *wire.Step) string {
 	if step.Flags&wire.Unkeyed != 0 {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.WatchUnkeyed())
 	}
@@ -129,7 +129,7 @@ func (j *job) prepare(step *wire.Step) string {
 	j.dynamic = j.dynamic || step.Flags&wire.Unkeyed != 0
 	if step.Flags&wire.NoSnapshot == 0 {
 		j.snapshot = true
-	} else if code, _ := j.server.codeOf(j.Catalog); !setsHarmlessly(code, step.SQL) && !keepsSettings.MatchString(step.SQL) {
+	} else if code, _ := j.server.judges.codeOf(j.Catalog); !setsHarmlessly(code, step.SQL) && !keepsSettings.MatchString(step.SQL) {
 		j.uncached = true
 	}
 	return name
@@ -146,7 +146,7 @@ func (s *session) notePortal(name string, flags wire.StepFlags) {
 	s.portals[name] = flags
 }
 
-func (j *job) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) {
+func (j queuing) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) {
 	b := j.backend
 	switch {
 	case flags&guardFlags == 0 || j.maintenance:
@@ -165,7 +165,7 @@ func (j *job) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) 
 }
 
 // guardDynamic follows a statement that may have run dynamic SQL.
-func (j *job) guardDynamic(flags wire.StepFlags) {
+func (j queuing) guardDynamic(flags wire.StepFlags) {
 	if j.endWatch(); flags&wire.Unkeyed != 0 && j.ok() {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.CheckUnkeyed())
 	}

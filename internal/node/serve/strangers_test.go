@@ -17,6 +17,6 @@ func TestARequestForAnotherShardsKeyIsRefused(t *testing.T) {
 		st := new(stream)
 		st.open = &wire.Open{Scope: wire.OneKey, Key: key}
 		j := job{stream: st, Request: &wire.Request{Routing: owners.Routing{Rows: owners.Rows{Use: owners.Named, Hashes: owners.Only(key)}}}, first: true, routed: routed{history: history}}
-		assert.Equal(t, stranger, j.opensForStranger(), key)
+		assert.Equal(t, stranger, j.routing().opensForStranger(), key)
 	}
 }

@@ -93,8 +93,8 @@ func (st *stream) run(request *wire.Request) {
 		defer st.leave()
 	}
 	for {
-		j.refuseRetired()
-		j.refuseFenced()
+		j.arrival().refuseRetired()
+		j.arrival().refuseFenced()
 		if !j.asksOnlyPosition() {
 			st.settling.beforeRun(j)
 			st.runInTurn(j)
@@ -112,9 +112,9 @@ func (st *stream) run(request *wire.Request) {
 			break
 		}
 		j = &job{stream: st, Request: request}
-		j.awaitCatalog()
-		j.passHold()
-		j.awaitCommits()
+		j.arrival().awaitCatalog()
+		j.arrival().passHold()
+		j.arrival().awaitCommits()
 	}
 	st.server.resets.End(&st.resetter)
 	st.commits.End()
@@ -129,8 +129,8 @@ func (st *stream) run(request *wire.Request) {
 
 // admit finds the right under which the stream runs and a place for it, or ends the job.
 func (st *stream) admit(j *job) {
-	j.awaitCatalog()
-	if !st.qualify(j) || !j.awaitClock() {
+	j.arrival().awaitCatalog()
+	if !st.qualify(j) || !j.arrival().awaitClock() {
 		return
 	}
 	if st.open.Epoch == 0 && st.open.After != 0 && !st.awaitReplay() {
@@ -141,14 +141,14 @@ func (st *stream) admit(j *job) {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the router's catalog")
 		return
 	}
-	j.awaitHold()
-	if j.awaitCommits() && !j.asksOnlyPosition() {
-		j.enter()
-		j.passHold()
+	j.arrival().awaitHold()
+	if j.arrival().awaitCommits() && !j.asksOnlyPosition() {
+		j.arrival().enter()
+		j.arrival().passHold()
 	}
 	// A commit that was prepared during that wait may have led to others, under another of the request's keys.
 	if j.ok() && j.commits.ArrivesTwice(j.Request) {
-		j.awaitCommits()
+		j.arrival().awaitCommits()
 	}
 }
 
@@ -166,7 +166,7 @@ func (st *stream) qualify(j *job) bool {
 	}
 	st.mu.Unlock()
 	switch {
-	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)) || !st.server.migrated(now):
+	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)) || !st.server.migration.migrated(now):
 		j.refuseUnserved()
 	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load() && !st.joinsBlock():
 		j.refuse(wire.WrongCatalog, reasonCatalog)

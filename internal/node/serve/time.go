@@ -52,7 +52,7 @@ func (c *shardClock) lag(open *wire.Open) time.Duration {
 }
 
 // awaitClock holds a stream until its now() can be no earlier than its session's last, or ends the job.
-func (j *job) awaitClock() bool {
+func (j arrival) awaitClock() bool {
 	for lag := j.server.clock.lag(j.open); lag > 0 && j.ok(); lag = j.server.clock.lag(j.open) {
 		switch j.heedSignals(); {
 		case !j.ok():

@@ -35,10 +35,16 @@ func (p *peer) suspend(call *wire.Suspend) wire.Answer {
 	return p.server.prepared.Suspend(p.conn, call, order)
 }
 
+// finisher decides and finishes prepared parts, and finds those that have lost their routers (rule 16).
+type finisher struct {
+	server       *Server
+	orphanSearch twophase.Search
+}
+
 // findOrphans needs no gate: all that a router does with one passes it.
-func (s *Server) findOrphans(d *duty.Duty) error {
-	s.prepared.Expire(s.preparedPatience())
-	return s.orphanSearch.Run(d.Primary, &s.prepared, searched{s, d})
+func (f *finisher) findOrphans(d *duty.Duty) error {
+	f.server.prepared.Expire(f.server.preparedPatience())
+	return f.orphanSearch.Run(d.Primary, &f.server.prepared, searched{f.server, d})
 }
 
 // searched is a duty as package twophase sees it.
@@ -56,8 +62,8 @@ func (s searched) Ask(list func(context.Context, *pgconn.PgConn) ([]string, erro
 	return withOwn(s.server.own, s.duty, list)
 }
 
-func (s *Server) decide(ctx context.Context, d *duty.Duty, decision wire.Decision) (answer wire.Answer, err error) {
-	answer, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Answer, error) {
+func (f *finisher) decide(ctx context.Context, d *duty.Duty, decision wire.Decision) (answer wire.Answer, err error) {
+	answer, err = withOwn(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Answer, error) {
 		commit, ended, err := schema.Decide(ctx, conn, decision)
 		if commit {
 			return wire.Answer{Fate: wire.Applied}, err
@@ -71,23 +77,23 @@ func (s *Server) decide(ctx context.Context, d *duty.Duty, decision wire.Decisio
 }
 
 // finish also publishes the catalog version, which a finished DDL has raised.
-func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decision) (wal.LSN, error) {
-	order, err := s.orderOf(d)
+func (f *finisher) finish(ctx context.Context, d *duty.Duty, decision wire.Decision) (wal.LSN, error) {
+	order, err := f.server.orderOf(d)
 	if err == nil {
 		err = order.AwaitTurn(ctx, decision)
 	}
 	if err != nil {
 		return 0, err
 	}
-	before := s.version.Load()
-	version, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (version uint64, err error) {
+	before := f.server.version.Load()
+	version, err := withOwn(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (version uint64, err error) {
 		err = order.Finish(decision.GID, func(finished func()) (err error) {
 			if err := schema.Finish(ctx, conn, decision); err != nil {
 				return err
 			}
 			finished()
 			whenDurable(d.Primary, func() { order.Durable(decision.GID) })
-			version, err = s.readLineage(ctx, conn, d)
+			version, err = f.server.catalogs.readLineage(ctx, conn, d)
 			return err
 		})
 		return version, err
@@ -95,19 +101,19 @@ func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decisio
 	if err != nil {
 		return 0, err
 	}
-	if !s.prepared.Release(decision.GID) {
-		s.kick() // it may be listed as an orphan
+	if !f.server.prepared.Release(decision.GID) {
+		f.server.kick() // it may be listed as an orphan
 	}
 	durable, err := vet(ctx, d)
 	if err == nil && version > before {
-		s.learnVersion(version)
-		s.awaitJudge(d)
+		f.server.learnVersion(version)
+		f.server.judges.awaitJudge(d)
 	}
 	return durable, err
 }
 
-func (s *Server) forget(ctx context.Context, d *duty.Duty, gid string) (wal.LSN, error) {
-	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
+func (f *finisher) forget(ctx context.Context, d *duty.Duty, gid string) (wal.LSN, error) {
+	_, err := withOwn(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
 		return struct{}{}, schema.Forget(ctx, conn, gid)
 	})
 	if err != nil {

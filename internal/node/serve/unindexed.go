@@ -13,22 +13,22 @@ type indexed struct {
 	marked  bool
 }
 
-func (s *Server) pollIndexed(d *duty.Duty) error {
-	if d.Primary == nil || !s.migrated(d) || !s.unindexed(d) {
+func (k *keeper) pollIndexed(d *duty.Duty) error {
+	if d.Primary == nil || !k.server.migration.migrated(d) || !k.unindexed(d) {
 		return nil
 	}
-	marked, err := withOwn(s.own, d, schema.HasMarkedIndex)
+	marked, err := withOwn(k.server.own, d, schema.HasMarkedIndex)
 	if err == nil {
-		s.keeper.indexed.Store(&indexed{d.Primary, marked})
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.publishLocked()
+		k.indexed.Store(&indexed{d.Primary, marked})
+		k.server.mu.Lock()
+		defer k.server.mu.Unlock()
+		k.server.publishLocked()
 	}
 	return err
 }
 
 // unindexed is as in a primary's wire.Status.
-func (s *Server) unindexed(d *duty.Duty) bool {
-	known := s.keeper.indexed.Load()
+func (k *keeper) unindexed(d *duty.Duty) bool {
+	known := k.indexed.Load()
 	return d.Status.Vouch != 0 && (known == nil || known.primary != d.Primary || known.marked)
 }

@@ -34,19 +34,19 @@ func (s *Server) keepUp(ctx context.Context) {
 		now, _ := s.config.Seat.Current()
 		var err error
 		if writes.worthPolling() {
-			err = errors.Join(s.resize(now), s.findOrphans(now), s.pollTenure(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now),
-				s.pollAdvice(now), s.pollIndexed(now), s.findMove(now))
+			err = errors.Join(s.resize(now), s.finisher.findOrphans(now), s.maps.pollTenure(now), s.catalogs.pollVersion(ctx, now), s.judges.loadJudge(now), s.steady.prove(s.own, now),
+				s.adviser.pollAdvice(now), s.indexes.pollIndexed(now), s.maps.findMove(now))
 		}
 		if s.trimPools(now, writes.busy()); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)
 			writes.stir()
 		}
-		s.tags.expire()
+		s.resolver.tags.expire()
 		select {
 		case <-ticks:
 			turn++
-			s.inheritLevels(now, &legacy)
-			s.remind(now, turn)
+			s.levels.inheritLevels(now, &legacy)
+			s.levels.remind(now, turn)
 			if writes.observe(s.clock.follow(s.config.Seat).Position.LSN); writes.settled() {
 				s.own.close() // a backend keeps up to 12 MB of what it has read
 			}
@@ -61,12 +61,12 @@ func (s *Server) keepUp(ctx context.Context) {
 	}
 }
 
-func (s *Server) pollVersion(ctx context.Context, d *duty.Duty) error {
+func (c *catalogs) pollVersion(ctx context.Context, d *duty.Duty) error {
 	if endOf(d) == nil {
 		return nil
 	}
-	version, err := s.readVersion(d)
-	if err != nil || version <= s.version.Load() {
+	version, err := c.server.readVersion(d)
+	if err != nil || version <= c.server.version.Load() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, upkeepInterval)
@@ -74,8 +74,8 @@ func (s *Server) pollVersion(ctx context.Context, d *duty.Duty) error {
 	if _, err := vet(ctx, d); err != nil {
 		return err
 	}
-	s.learnVersion(version)
-	_, err = s.loadKey(d) // so that no stream has to
+	c.server.learnVersion(version)
+	_, err = c.server.migration.loadKey(d) // so that no stream has to
 	return err
 }
 
@@ -92,5 +92,5 @@ func (s *Server) trimPools(d *duty.Duty, busy bool) {
 // idleSpec is for backends that no stream has asked for.
 func (s *Server) idleSpec(d *duty.Duty) backend.Spec {
 	version := s.version.Load()
-	return backend.Spec{Postgres: d.Postgres, Catalog: version, Oldest: s.oldestFor(d, version)}
+	return backend.Spec{Postgres: d.Postgres, Catalog: version, Oldest: s.catalogs.oldestFor(d, version)}
 }

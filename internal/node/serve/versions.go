@@ -11,16 +11,16 @@ import (
 )
 
 // skipVersions counts as DDL, since it moves the version that requests are checked against.
-func (s *Server) skipVersions(ctx context.Context, d *duty.Duty, skip wire.SkipVersions) error {
-	s.steady.beginDDL()
-	defer s.steady.endDDL()
-	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
+func (c *catalogs) skipVersions(ctx context.Context, d *duty.Duty, skip wire.SkipVersions) error {
+	c.server.steady.beginDDL()
+	defer c.server.steady.endDDL()
+	_, err := withOwn(c.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
 		return struct{}{}, schema.SkipVersions(ctx, conn, skip)
 	})
 	if err != nil {
 		return err
 	}
-	return s.pollVersion(ctx, d)
+	return c.pollVersion(ctx, d)
 }
 
 // leastVersion is schema.LeastVersion, which changes only as a primary is promoted.
@@ -31,7 +31,7 @@ type leastVersion struct {
 
 // refuseRetired keeps DDL from giving a version that a vouch may have lost. Routers
 // have the shards skip those, while the DDL's own router tries again.
-func (j *job) refuseRetired() {
+func (j arrival) refuseRetired() {
 	if !j.ok() || flagsOf(j.Steps)&wire.DDL == 0 {
 		return
 	}
@@ -49,14 +49,14 @@ func (s stored) asksForSkip(version uint64) (bool, error) {
 	if server.config.Shard != 0 || primary == nil {
 		return false, nil
 	}
-	least := server.least.Load()
+	least := server.catalogs.least.Load()
 	if least == nil || least.primary != primary {
 		read, err := withOwn(server.own, s.duty, schema.LeastVersion)
 		if err != nil {
 			return false, err
 		}
 		least = &leastVersion{primary, read}
-		server.least.Store(least)
+		server.catalogs.least.Store(least)
 	}
 	if version < least.version {
 		server.mu.Lock()

@@ -16,8 +16,10 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// lockWaits lets all the calls that arrive during one reading of the locks share the next.
+// lockWaits tells who waits for whose locks. All the calls that arrive during one reading of those share the next.
 type lockWaits struct {
+	server *Server
+
 	mu       sync.Mutex
 	read     time.Time
 	blockers map[int][]int
@@ -39,13 +41,13 @@ func (p *peer) noteWaiting(waits *wire.Waiting) {
 
 // blocks lists the waits between named streams. It needs no gate: all that can follow
 // from it is a rollback.
-func (s *Server) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
-	blockers, err := s.readBlockers(d)
+func (w *lockWaits) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
+	blockers, err := w.readBlockers(d)
 	if err != nil {
 		return nil, err
 	}
-	prepared, err := s.preparedBlockers(d, blockers)
-	named := s.namedBackends()
+	prepared, err := w.preparedBlockers(d, blockers)
+	named := w.namedBackends()
 	for pid, waiter := range named {
 		seen := map[int]bool{pid: true}
 		for pending := []int{pid}; len(pending) > 0; pending = pending[1:] {
@@ -66,13 +68,13 @@ func (s *Server) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
 }
 
 // preparedBlockers has the waiting transactions whose prepared parts block each backend.
-func (s *Server) preparedBlockers(d *duty.Duty, blockers map[int][]int) (map[int][]wire.Waiter, error) {
+func (w *lockWaits) preparedBlockers(d *duty.Duty, blockers map[int][]int) (map[int][]wire.Waiter, error) {
 	const preparedPID = 0 // as pg_blocking_pids gives it
-	waiters := s.prepared.Waiters()
+	waiters := w.server.prepared.Waiters()
 	if len(waiters) == 0 || !slices.Contains(slices.Concat(slices.Collect(maps.Values(blockers))...), preparedPID) {
 		return nil, nil
 	}
-	parts, err := withOwn(s.own, d, schema.ListPreparedBlockers)
+	parts, err := withOwn(w.server.own, d, schema.ListPreparedBlockers)
 	found := map[int][]wire.Waiter{}
 	for pid, gids := range parts {
 		for _, gid := range gids {
@@ -84,9 +86,9 @@ func (s *Server) preparedBlockers(d *duty.Duty, blockers map[int][]int) (map[int
 	return found, err
 }
 
-func (s *Server) namedBackends() map[int]wire.Waiter {
+func (w *lockWaits) namedBackends() map[int]wire.Waiter {
 	named := map[int]wire.Waiter{}
-	for _, st := range s.streams() {
+	for _, st := range w.server.streams() {
 		st.mu.Lock()
 		if pid := st.backendPID(); pid != 0 && st.waiter.Name != 0 {
 			named[pid] = st.waiter
@@ -96,13 +98,13 @@ func (s *Server) namedBackends() map[int]wire.Waiter {
 	return named
 }
 
-func (s *Server) readBlockers(d *duty.Duty) (map[int][]int, error) {
-	asked, w := time.Now(), &s.waits
+func (w *lockWaits) readBlockers(d *duty.Duty) (map[int][]int, error) {
+	asked := time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.read.Before(asked) {
 		began := time.Now()
-		blockers, err := withOwn(s.own, d, listWaits)
+		blockers, err := withOwn(w.server.own, d, listWaits)
 		if err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ func (s *Server) watch(ctx context.Context, span time.Duration) *wire.Watched {
 	machine.Since(nil)
 	w, before := s.meters.watches.Start(), s.Waits()
 	locked := make(chan float64, 1)
-	go s.countLocked(ctx, locked)
+	go s.waits.countLocked(ctx, locked)
 	<-ctx.Done()
 	s.meters.watches.Stop(w)
 
@@ -51,9 +51,9 @@ func (s *Server) watch(ctx context.Context, span time.Duration) *wire.Watched {
 }
 
 // countLocked keeps in mean how many requests were waiting for a lock, over the samples so far.
-func (s *Server) countLocked(ctx context.Context, mean chan float64) {
+func (w *lockWaits) countLocked(ctx context.Context, mean chan float64) {
 	for samples, seen := 1, 0; chans.Sleep(ctx, watchInterval); samples++ {
-		seen += len(s.findLocked())
+		seen += len(w.findLocked())
 		select {
 		case <-mean:
 		default:
