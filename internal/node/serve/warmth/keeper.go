@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/link"
@@ -26,7 +25,8 @@ const (
 	warmingTime          = round / 8
 	fewestIdle, mostIdle = 0.25, 2
 	// A primary that had no news is left alone for so long.
-	askingInterval = 4 * round
+	askingInterval  = 4 * round
+	statementMemory = time.Minute
 )
 
 // Keeper warms one node's pool. Only Wanted may be called concurrently.
@@ -34,19 +34,23 @@ type Keeper struct {
 	pool   *backend.Pool
 	wanted atomic.Int64
 
-	statements []Statement
-	// numbers count the statements as they were first heard of, up to latest.
-	numbers *simplelru.LRU[Statement, uint64]
+	statements []learned
+	// latest is the highest number that a statement has had.
 	latest  uint64
 	askAt   time.Time
 	machine cpu.Account
 }
 
-// NewKeeper makes a Keeper that knows no statements yet.
-func NewKeeper(pool *backend.Pool) *Keeper {
-	numbers, _ := simplelru.NewLRU[Statement, uint64](countedStatements, nil) // fails only for size 0
-	return &Keeper{pool: pool, numbers: numbers}
+// learned is a statement that every backend should plan. One that is forgotten gets a new number if it
+// comes back, since backends that were opened meanwhile count as having planned all lower ones.
+type learned struct {
+	Statement
+	number    uint64
+	mentioned time.Time
 }
+
+// NewKeeper makes a Keeper that knows no statements yet.
+func NewKeeper(pool *backend.Pool) *Keeper { return &Keeper{pool: pool} }
 
 // Wanted is how many backends a busy shard's seat should keep.
 func (k *Keeper) Wanted() int { return min(max(int(k.wanted.Load()), fewest), most) }
@@ -57,23 +61,30 @@ func (k *Keeper) Usual() int { return int(k.wanted.Load()) / backlogFactor }
 // Learn takes the primary's repertoire, and reports whether it had news.
 func (k *Keeper) Learn(r Repertoire) (news bool) {
 	latest, wanted := k.latest, k.Wanted()
-	k.statements = r.Statements
 	// It falls slowly, since a new primary's tally is still that of a replica.
 	k.wanted.Store(int64(max(backlogFactor*r.Backends, wanted-1)))
+	// For the same reason, statements stay for a while after their last mention.
+	now, earlier := time.Now(), k.statements
+	k.statements = nil
 	for _, statement := range r.Statements {
-		if _, known := k.numbers.Get(statement); !known {
+		if i := slices.IndexFunc(earlier, func(known learned) bool { return known.Statement == statement }); i >= 0 {
+			k.statements = append(k.statements, learned{statement, earlier[i].number, now})
+			earlier = slices.Delete(earlier, i, i+1)
+		} else {
 			k.latest++
-			k.numbers.Add(statement, k.latest)
+			k.statements = append(k.statements, learned{statement, k.latest, now})
 		}
 	}
+	earlier = slices.DeleteFunc(earlier, func(known learned) bool { return now.Sub(known.mentioned) > statementMemory })
+	k.statements = append(k.statements, earlier[:min(len(earlier), commonStatements)]...)
 	return k.latest > latest || k.Wanted() > wanted+wanted/4
 }
 
 // Repeat has every backend plan every statement again.
 func (k *Keeper) Repeat() {
 	k.latest++
-	for _, statement := range k.statements {
-		k.numbers.Add(statement, k.latest)
+	for i := range k.statements {
+		k.statements[i].number = k.latest
 	}
 }
 
@@ -146,8 +157,8 @@ func (k *Keeper) Warm(r Round) (err error) {
 
 func (k *Keeper) newTo(b *backend.Conn) (statements []Statement) {
 	for _, statement := range k.statements {
-		if number, _ := k.numbers.Peek(statement); number > b.Rehearsed && statement.Role == b.Role() {
-			statements = append(statements, statement)
+		if statement.number > b.Rehearsed && statement.Role == b.Role() {
+			statements = append(statements, statement.Statement)
 		}
 	}
 	return statements
