@@ -51,6 +51,7 @@ func TestOnlyQueriesShareTheirShape(t *testing.T) {
 	p := New(1 << 20)
 	first := planOf(t, p, testScope, "UPDATE t SET v = 'a' WHERE k = 1")
 	assert.Same(t, first, planOf(t, p, testScope, "UPDATE t SET v = 'b''c' WHERE k = 22"))
+	assert.Same(t, first, planOf(t, p, testScope, "UPDATE t SET v = '"+strings.Repeat("b", 1<<20)+"' WHERE k = 3"))
 	assert.NotSame(t, first, planOf(t, p, Scope{Catalog: &catalog.Catalog{}}, "UPDATE t SET v = 'a' WHERE k = 1"))
 	for _, value := range []string{"x", "y"} {
 		assert.Equal(t, value, planOf(t, p, testScope, "SET a.b = '"+value+"'").Value)

@@ -9,8 +9,8 @@ import (
 	"zoneproof/internal/sql/parser"
 )
 
-// maxShapeBytes bounds the texts whose literals are lifted out, which takes two copies.
-const maxShapeBytes = 256 << 10
+// maxShapeBytes bounds the texts whose literals are lifted out, which takes two copies. Any other is parsed each time, at ten times the cost.
+const maxShapeBytes = 4 << 20
 
 // Statement is one statement of a simple-protocol string.
 type Statement struct {

@@ -203,6 +203,13 @@ func (l *Lexer) scanString(backslashes bool) Kind {
 func (l *Lexer) skipQuoted(backslashes bool) bool {
 	quote := l.peek(0)
 	for l.Pos++; l.Pos < len(l.SQL); l.Pos++ {
+		if !backslashes { // this search takes many bytes at a time
+			plain := strings.IndexByte(l.SQL[l.Pos:], quote)
+			if plain < 0 {
+				break
+			}
+			l.Pos += plain
+		}
 		switch c := l.SQL[l.Pos]; {
 		case c == quote && l.peek(1) != quote:
 			l.Pos++
