@@ -4,14 +4,16 @@
 package memo
 
 import (
+	"crypto/sha256"
 	"hash/maphash"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
 	slots = 1 << 10
-	// A longer text is not remembered.
+	// Of a longer text a Table keeps only the digest, and Texts nothing.
 	maxTextBytes = 4 << 10
 )
 
@@ -21,19 +23,22 @@ var seed = maphash.MakeSeed()
 type Table[V any] [slots]atomic.Pointer[entry[V]]
 
 type entry[V any] struct {
-	text  string
-	value V
+	text     string
+	digested bool
+	value    V
 }
 
-// Get returns of(text). It must always be given the same pure function.
+// Get returns of(text). It must always be given the same pure function, whose result is small.
 func (t *Table[V]) Get(text string, of func(string) V) V {
-	if len(text) > maxTextBytes {
-		return of(text)
+	key, digested := text, len(text) > maxTextBytes
+	if digested {
+		digest := sha256.Sum256(unsafe.Slice(unsafe.StringData(text), len(text)))
+		key = string(digest[:])
 	}
-	slot := &t[maphash.String(seed, text)%slots]
+	slot := &t[maphash.String(seed, key)%slots]
 	e := slot.Load()
-	if e == nil || e.text != text {
-		e = &entry[V]{strings.Clone(text), of(text)} // it may be a small part of a large string
+	if e == nil || e.text != key || e.digested != digested {
+		e = &entry[V]{strings.Clone(key), digested, of(text)} // it may be a small part of a large string
 		slot.Store(e)
 	}
 	return e.value

@@ -1,6 +1,7 @@
 package memo
 
 import (
+	"crypto/sha256"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,13 +26,15 @@ func TestTextsThatShareASlotKeepTheirOwnValues(t *testing.T) {
 	users.Wait()
 }
 
-func TestOnlyAShortTextIsWorkedOutOnce(t *testing.T) {
-	for size, want := range map[int]int{maxTextBytes: 1, maxTextBytes + 1: 3} {
-		var table Table[int]
+func TestATextOfAnyLengthIsWorkedOutOnce(t *testing.T) {
+	var table Table[string]
+	long := strings.Repeat("x", maxTextBytes)
+	digest := sha256.Sum256([]byte(long + "b"))
+	for _, text := range []string{long, long + "a", long + "b", string(digest[:])} {
 		calls := 0
 		for range 3 {
-			assert.Equal(t, size, table.Get(strings.Repeat("x", size), func(text string) int { calls++; return len(text) }))
+			assert.Equal(t, text, table.Get(text, func(text string) string { calls++; return text }))
 		}
-		assert.Equal(t, want, calls)
+		assert.Equal(t, 1, calls)
 	}
 }
