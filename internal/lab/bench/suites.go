@@ -57,7 +57,10 @@ func (t *trial) pgbench(ctx context.Context) error {
 		name: "pgbench", program: filepath.Join(t.pgBin, "pgbench"), common: t.system.sale(0).URLs[:1],
 		setUp:     []string{"--initialize", "--quiet", "--scale=8"},
 		protocols: []protocol{run("prepared"), run("extended"), run("simple")},
-		load:      flagged("--client=%d", "--time=%d"),
+		// A thread waits for each of its clients to prepare a statement, which in a small pool may wait for another of them.
+		load: func(clients, seconds int) []string {
+			return append(flagged("--client=%d", "--time=%d")(clients, seconds), fmt.Sprint("--jobs=", clients))
+		},
 		count:     regexp.MustCompile(`actually processed: (\d+)`),
 		invariant: "SELECT (SELECT sum(delta) FROM pgbench_history) = ALL (SELECT sum(abalance) FROM pgbench_accounts UNION SELECT sum(bbalance) FROM pgbench_branches)",
 	})
