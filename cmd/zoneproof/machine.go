@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"zoneproof/internal/backup"
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/decide"
 	"zoneproof/internal/creds"
 	"zoneproof/internal/health"
 	"zoneproof/internal/provision"
@@ -50,7 +52,7 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 	}
 	var m newMachine
 	flags := cmd.Flags()
-	loadAuthority := authorityFlag(cmd)
+	loadAuthority, guardRoom := authorityFlag(cmd), spareRoomFlag(cmd)
 	flags.StringVar(&m.dir, "dir", "", "`folder` to write (required)")
 	flags.StringVar(&m.zone, "zone", "", "the machine's zone (required)")
 	flags.IntVar(&m.room, "room", 0, "most seats that it may come to hold (required)")
@@ -81,20 +83,22 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 		if err != nil {
 			return err
 		}
-		t, err := m.list(cmd.Context(), client, zone)
+		changed, err := m.rehearse(status.Topology, zone)
+		if err == nil {
+			err = guardRoom(status, changed)
+		}
 		if err != nil {
 			return err
 		}
-		name := provision.MachineName(m.host)
-		if err = provision.WriteMachine(m.dir, t, name, authority); err == nil && backups != nil {
-			err = backups.Write(provision.BackupsOf(m.dir))
+		t, err := m.list(cmd.Context(), client, zone)
+		if err == nil {
+			err = m.write(t, zone, authority, backups)
 		}
 		if err == nil && m.control { // the operator must find it when it is the active one
-			operators := filepath.Join(cmd.Flag("config").Value.String(), topology.File)
-			err = errors.Join(provision.JoinEtcd(m.dir, t, slices.Index(t.Controls, m.controlIn(zone))), t.Write(operators))
+			err = t.Write(filepath.Join(cmd.Flag("config").Value.String(), topology.File))
 		}
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", name, m.dir)
+			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", provision.MachineName(m.host), m.dir)
 		}
 		return err
 	})
@@ -110,14 +114,21 @@ type newMachine struct {
 
 func (m newMachine) check() error {
 	switch _, err := os.Lstat(m.dir); {
+	case m.room < 0 || m.room > topology.MaxShards:
+		return fmt.Errorf("--room must be 0 to %d", topology.MaxShards)
+	case net.ParseIP(m.host).IsUnspecified():
+		return fmt.Errorf("%s is no machine's address", m.host)
 	case m.port == 0:
 		return errors.New("--port is 0: name the port that the machine's host will listen on")
 	case m.routerPort == 0 || m.controlPort == 0 || m.controlPort > math.MaxUint16-2:
 		return errors.New("--router-port must be 1 to 65535, and --control-port 1 to 65533")
-	case err == nil && (m.router || m.control):
+	case err == nil:
 		return fmt.Errorf("%s exists already: name a new folder", m.dir)
 	}
-	return nil
+	if err := os.MkdirAll(m.dir, 0o700); err != nil { // so that nothing is listed whose folder can't be written
+		return err
+	}
+	return os.Remove(m.dir)
 }
 
 func (m newMachine) at(port uint16) string { return net.JoinHostPort(m.host, strconv.Itoa(int(port))) }
@@ -126,17 +137,48 @@ func (m newMachine) controlIn(zone topology.Zone) topology.Control {
 	return topology.Control{Zone: zone, Address: m.at(m.controlPort), Metadata: m.at(m.controlPort + 1)}
 }
 
-// list returns the topology that has the machine and its processes.
-func (m newMachine) list(ctx context.Context, client *api.Client, zone topology.Zone) (*topology.Topology, error) {
-	name := provision.MachineName(m.host)
-	t, err := client.Change(ctx, api.AddMachineCommand, topology.Machine{Name: name, Zone: zone, Address: m.at(m.port), Seats: m.room})
+func (m newMachine) machineIn(zone topology.Zone) topology.Machine {
+	return topology.Machine{Name: provision.MachineName(m.host), Zone: zone, Address: m.at(m.port), Seats: m.room}
+}
+
+func (m newMachine) routerIn(zone topology.Zone) topology.Router {
+	return topology.Router{Zone: zone, Address: m.at(m.routerPort), Machine: provision.MachineName(m.host)}
+}
+
+// rehearse makes all of list's changes on a copy, so that a mistake in the last doesn't leave the first in force.
+func (m newMachine) rehearse(t *topology.Topology, zone topology.Zone) (*topology.Topology, error) {
+	t = t.Next()
+	err := decide.AddMachine(t, m.machineIn(zone))
 	if err == nil && m.router {
-		t, err = client.Change(ctx, api.AddRouterCommand, topology.Router{Zone: zone, Address: m.at(m.routerPort), Machine: name})
+		err = decide.AddRouter(t, m.routerIn(zone))
 	}
 	if err == nil && m.control {
-		t, err = client.Change(ctx, api.PlaceControlCommand, m.controlIn(zone))
+		err = decide.PlaceControl(t, m.controlIn(zone))
+	}
+	return t, cmp.Or(err, t.Validate())
+}
+
+// list returns the topology that has the machine and its processes.
+func (m newMachine) list(ctx context.Context, client *api.Client, zone topology.Zone) (*topology.Topology, error) {
+	t, err := client.Change(ctx, api.AddMachineCommand, m.machineIn(zone))
+	if err == nil && m.router {
+		t, err = client.Change(ctx, api.AddRouterCommand, m.routerIn(zone))
+	}
+	if err == nil && m.control {
+		t, err = client.PlaceControl(ctx, m.controlIn(zone))
 	}
 	return t, err
+}
+
+func (m newMachine) write(t *topology.Topology, zone topology.Zone, authority *creds.Identity, backups *backup.Settings) error {
+	err := provision.WriteMachine(m.dir, t, provision.MachineName(m.host), authority)
+	if err == nil && backups != nil {
+		err = backups.Write(provision.BackupsOf(m.dir))
+	}
+	if err == nil && m.control {
+		err = provision.JoinEtcd(m.dir, t, slices.Index(t.Controls, m.controlIn(zone)))
+	}
+	return err
 }
 
 // backupsOfNewMachines reads the settings that lie beside the authority's key. They are nil if the cluster makes no backups.
@@ -227,9 +269,16 @@ Its router stops too, once its zone has another. The command returns at once, an
 		if err := guardRoom(status, changed); err != nil {
 			return err
 		}
-		if _, err = client.Change(cmd.Context(), api.RetireMachineCommand, name); err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is retiring\n", name)
+		if _, err = client.Change(cmd.Context(), api.RetireMachineCommand, name); err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is retiring\n", name)
+		if slices.ContainsFunc(changed.Controls, func(c topology.Control) bool {
+			host, _, _ := net.SplitHostPort(c.Address) // the topology is valid
+			return provision.MachineName(host) == name
+		}) {
+			fmt.Fprintln(cmd.OutOrStdout(), "It still has its zone's control plane and etcd: give those to another with zoneproof machine add --control.")
+		}
+		return nil
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"zoneproof/internal/control/api"
-	"zoneproof/internal/terse"
+	"zoneproof/internal/control/decide"
 	"zoneproof/internal/topology"
 )
 
@@ -17,12 +17,12 @@ func ownCommands() map[string]Command {
 		api.StatusCommand:        Typed(status),
 		api.PauseCommand:         editing(pause),
 		api.DrainCommand:         editing(drain),
-		api.AddMachineCommand:    editing(addMachine),
-		api.AddRouterCommand:     editing(addRouter),
+		api.AddMachineCommand:    editing(decide.AddMachine),
+		api.AddRouterCommand:     Typed(addRouter),
 		api.PlaceControlCommand:  Typed(placeControl),
 		api.SpreadCommand:        Typed(spread),
 		api.AddShardCommand:      Typed(addShard),
-		api.RetireMachineCommand: editing(retireMachine),
+		api.RetireMachineCommand: Typed(retireMachine),
 	}
 }
 
@@ -72,42 +72,30 @@ func machineNamed(t *topology.Topology, name string) (*topology.Machine, error) 
 	return nil, fmt.Errorf("no machine %q: zoneproof control status lists them", name)
 }
 
-// addMachine gives the newcomer the image that its zone runs, or else another's. For a machine that
-// is listed already, it sets the room and ends any retirement.
-func addMachine(t *topology.Topology, added topology.Machine) error {
-	if m := t.Machine(added.Name); m != nil {
-		if m.Zone != added.Zone || m.Address != added.Address {
-			return fmt.Errorf("machine %s is at %s in zone %s already: retire it first", m.Name, m.Address, t.Zones[m.Zone])
+// addRouter would retire at once any router of its zone on a retiring machine. Doors must keep one somewhere.
+func addRouter(ctx context.Context, l *Leader, added topology.Router) (any, error) {
+	seen := l.survey(ctx)
+	return l.Publish(ctx, func(next *topology.Topology) error {
+		had := seen.ZonesWithRouters(next)
+		err := decide.AddRouter(next, added)
+		if err == nil && had > 0 && seen.ZonesWithRouters(next) == 0 {
+			return errors.New("the only routers that answer are retiring, and this one would take their place before it runs: cancel a retirement with zoneproof machine add")
 		}
-		m.Seats, m.Retiring = added.Seats, false
+		return err
+	})
+}
+
+func retireMachine(ctx context.Context, l *Leader, name string) (any, error) {
+	seen := l.survey(ctx)
+	return l.Publish(ctx, func(next *topology.Topology) error {
+		m, err := machineNamed(next, name)
+		if err != nil {
+			return err
+		}
+		had := seen.ZonesWithRouters(next)
+		if m.Retiring = true; seen.ZonesWithRouters(next) < had {
+			return fmt.Errorf("no other router of zone %s answers: start the host of its successor first", next.Zones[m.Zone])
+		}
 		return nil
-	}
-	unlikeness := func(m topology.Machine) int {
-		return terse.Choose(m.Zone == added.Zone, 0, 2) + terse.Choose(m.Retiring, 1, 0)
-	}
-	if len(t.Machines) > 0 {
-		added.Image = slices.MinFunc(t.Machines, func(a, b topology.Machine) int { return unlikeness(a) - unlikeness(b) }).Image
-	}
-	t.Machines = append(t.Machines, added)
-	return nil
-}
-
-// addRouter lists one on a listed machine, unless it is there already.
-func addRouter(t *topology.Topology, added topology.Router) error {
-	switch {
-	case slices.Contains(t.Routers, added):
-	case len(t.Routers) == topology.MaxRouters:
-		return fmt.Errorf("the cluster has had %d routers, which is the limit: add one at a retired router's address", topology.MaxRouters)
-	default:
-		t.Routers = append(t.Routers, added)
-	}
-	return nil
-}
-
-func retireMachine(t *topology.Topology, name string) error {
-	m, err := machineNamed(t, name)
-	if err == nil {
-		m.Retiring = true
-	}
-	return err
+	})
 }

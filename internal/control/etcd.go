@@ -89,19 +89,23 @@ func (p *Plane) serveTerm(ctx context.Context) error {
 	return context.Cause(term)
 }
 
-func (p *Plane) dialEtcd() (*etcd.Client, error) {
+func (p *Plane) etcdAddresses() []string {
 	addresses := p.options.Metadata
 	if len(addresses) == 0 {
 		for _, control := range p.fleet.Topology().Controls {
 			addresses = append(addresses, control.Metadata)
 		}
 	}
+	return addresses
+}
+
+func (p *Plane) dialEtcd() (*etcd.Client, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.Process.Listener.Addr().(*net.TCPAddr).IP}}
 	if dialer.LocalAddr.(*net.TCPAddr).IP.IsUnspecified() {
 		dialer.LocalAddr = nil
 	}
 	return etcd.New(etcd.Config{
-		Endpoints: addresses, TLS: api.TLS(p.Process.Identity), Logger: zap.NewNop(),
+		Endpoints: p.etcdAddresses(), TLS: api.TLS(p.Process.Identity), Logger: zap.NewNop(),
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: etcdTimeout,
 		DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return dialer.DialContext(ctx, "tcp", address)

@@ -55,6 +55,7 @@ func (p *Plane) lead(ctx context.Context, s store) error {
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { l.keepHistory(ctx, records) })
+	tasks.Go(func() { l.watchMembers(ctx) })
 	tasks.Go(func() { l.planFailovers(ctx, decide.NewPlanner(p.options.Drills, rota, time.Now())) })
 	tasks.Go(func() { p.eachSurvey(ctx, func(seen *survey) { l.moveSeats(ctx, seen) }) })
 	for _, extension := range p.options.Extensions {

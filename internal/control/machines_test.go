@@ -3,6 +3,8 @@ package control_test
 import (
 	"errors"
 	"fmt"
+	"net"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,13 +28,22 @@ import (
 
 const tick = 100 * time.Millisecond
 
-// addMachine lists one and starts its host.
-func addMachine(s *controltest.Site, zone topology.Zone, number, room int, flags ...string) string {
+func addingMachine(s *controltest.Site, name, dir string, zone topology.Zone, room int, flags ...string) []string {
+	return append([]string{"machine", "add", name, "--zone", string(rune('a' + zone)), "--room", fmt.Sprint(room),
+		"--dir", dir, "--authority", filepath.Join(s.Dir, provision.AuthorityDir)}, flags...)
+}
+
+func listMachine(s *controltest.Site, zone topology.Zone, number, room int, flags ...string) string {
 	name := s.Machine(zone, number)
-	s.Operator(append([]string{"machine", "add", name, "--zone", string(rune('a' + zone)), "--room", fmt.Sprint(room),
-		"--dir", s.Folder(name), "--authority", filepath.Join(s.Dir, provision.AuthorityDir)}, flags...)...)
+	s.Operator(addingMachine(s, name, s.Folder(name), zone, room, flags...)...)
 	s.Reopen()
 	s.List(s.Await("it is listed", func(status *api.Status) bool { return status.Topology.Machine(name) != nil }).Topology)
+	return name
+}
+
+// addMachine also starts its host.
+func addMachine(s *controltest.Site, zone topology.Zone, number, room int, flags ...string) string {
+	name := listMachine(s, zone, number, room, flags...)
 	s.Start(topology.HostName(name))
 	return name
 }
@@ -53,9 +64,7 @@ func TestSeatsAreSpreadForASaleAndPackedAfterIt(t *testing.T) {
 			require.Zero(t, spread.Margin(spread.Topology, zone))
 		}
 
-		output, err := controltest.Operate(s.Binary, filepath.Join(s.Dir, provision.OperatorDir), "machine", "retire", spare)
-		require.Error(t, err)
-		require.Contains(t, output, "if zone b then lost a machine, it would lack room for 2 of its seats")
+		require.Contains(t, s.Refused("machine", "retire", spare), "if zone b then lost a machine, it would lack room for 2 of its seats")
 		require.False(t, s.Await("nothing has changed", controltest.Whole).Topology.Machine(spare).Retiring)
 
 		s.Operator("machine", "retire", spare, "--use-spare-room")
@@ -73,7 +82,9 @@ func TestARouterComesAndGoesBehindADoor(t *testing.T) {
 	url, sessions := s.StartDoor("a")
 	ctx := t.Context()
 	report := controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
-		addMachine(s, 0, 9, 0, "--router")
+		added := listMachine(s, 0, 9, 0, "--router")
+		require.Contains(t, s.Refused("machine", "retire", s.Machine(0, controltest.RouterMachine)), "no other router of zone a answers")
+		s.Start(topology.HostName(added))
 		require.Eventually(t, func() bool { return sessions("router:3") > 0 }, controltest.Patience, tick, "the door uses the new router")
 		s.Operator("machine", "retire", s.Machine(0, controltest.RouterMachine))
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -173,11 +184,48 @@ func requireWritable(t *testing.T, url string) {
 func TestAReplacedInstanceStops(t *testing.T) {
 	t.Parallel()
 	s := controltest.Start(t, controltest.Options{Shards: 1})
-	zone := (slices.Index(controls, s.Await("one is active", controltest.Whole).Instance) + 1) % len(controls)
+	zone := slices.Index(controls, s.Await("one is active", controltest.Whole).Instance)
 	log := s.LogPath(controls[zone])
 	addMachine(s, topology.Zone(zone), 9, 0, "--control")
+	s.Await("the status misses its member", func(status *api.Status) bool {
+		return slices.ContainsFunc(status.Holds, func(hold string) bool { return strings.Contains(hold, "answer at "+s.Machine(topology.Zone(zone), 9)) })
+	})
 	require.Eventually(t, func() bool { return strings.Contains(dev.LogTail(log, 5), "has been replaced by the one at") }, controltest.Patience, tick)
 	s.Start(members[zone], controls[zone])
 	s.Signal(syscall.SIGTERM, slices.Delete(slices.Clone(controls), zone, zone+1)...)
 	s.Await("its successor is active", func(status *api.Status) bool { return status.Instance == controls[zone] })
+	again := addingMachine(s, s.Machine(topology.Zone(zone), 9), filepath.Join(t.TempDir(), "new"), topology.Zone(zone), 0, "--control")
+	require.Contains(t, s.Refused(again...), "member of etcd already")
+}
+
+func TestMistakesChangeNothingAndAShardIsAddedThoughAMachineIsLost(t *testing.T) {
+	t.Parallel()
+	s := controltest.Start(t, controltest.Options{Shards: 1, InitFlags: []string{"--room", "2"}})
+	before := s.Await("the topology is settled", controltest.Whole).Topology
+	name, spare, dir := s.Machine(2, 9), s.Machine(2, controltest.SpareMachine), filepath.Join(t.TempDir(), "new")
+	for refusal, args := range map[string][]string{
+		"share the address":   addingMachine(s, name, dir, 2, 1, "--router", "--router-port", "7399"),
+		"--room must be":      addingMachine(s, name, dir, 2, 1<<40),
+		"exists already":      addingMachine(s, name, s.Dir, 2, 1),
+		"not a directory":     addingMachine(s, name, filepath.Join(s.Dir, topology.File, "new"), 2, 1),
+		"would lack room for": addingMachine(s, spare, dir, 2, 0),
+	} {
+		require.Contains(t, s.Refused(args...), refusal)
+	}
+	require.Equal(t, before.Machines, s.Await("nothing has changed", controltest.Whole).Topology.Machines)
+
+	t.Log("the new shard's machine in one zone can't start its node, and is then lost")
+	taken, err := net.Listen("tcp", net.JoinHostPort(spare, "7400"))
+	require.NoError(t, err)
+	defer func() { _ = taken.Close() }()
+	add := []string{"control", "shard", "add", "--authority", filepath.Join(s.Dir, provision.AuthorityDir), "--url", s.URLs[0], "--max-hold", "5s"}
+	interrupted := exec.Command(s.Binary, append(add, "--config", filepath.Join(s.Dir, provision.OperatorDir))...)
+	require.NoError(t, interrupted.Start())
+	s.Await("it is listed", func(status *api.Status) bool { return len(status.Topology.Shards) == 2 })
+	require.NoError(t, interrupted.Process.Kill())
+	require.Error(t, interrupted.Wait())
+	s.Lose(spare)
+	s.Operator("machine", "retire", spare)
+	s.Await("the shard is founded", func(status *api.Status) bool { return len(status.Cluster.Shards) == 2 && controltest.Whole(status) })
+	require.Contains(t, s.Operator(add...), "Shard 1 has joined")
 }

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/control/decide"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
@@ -18,21 +20,16 @@ import (
 // placeControl gives a zone's instance, and its member of etcd, to a machine that starts both empty.
 func placeControl(ctx context.Context, l *Leader, placed topology.Control) (any, error) {
 	current := l.fleet.Topology()
-	index := slices.IndexFunc(current.Controls, func(c topology.Control) bool { return c.Address == placed.Address })
-	if index < 0 {
-		index = slices.IndexFunc(current.Controls, func(c topology.Control) bool { return c.Zone == placed.Zone })
-	}
-	if index < 0 || current.Controls[index].Zone != placed.Zone {
-		return nil, errors.New("a control plane can only take the place of one in its own zone")
-	}
-	place := func(next *topology.Topology) error {
-		next.Controls[index] = placed
-		return next.Validate()
-	}
-	if err := place(current.Next()); err != nil {
+	place := func(next *topology.Topology) error { return decide.PlaceControl(next, placed) }
+	changed := current.Next()
+	if err := place(changed); err != nil {
 		return nil, err
 	}
-	if len(l.options.Metadata) == 0 {
+	if index := slices.Index(changed.Controls, placed); len(l.options.Metadata) == 0 {
+		if current.Controls[index] == placed && l.memberAnswers(ctx, placed) {
+			return nil, errors.New("that machine runs its zone's member of etcd already: leave out --control, or stop that to begin it anew")
+		}
+		defer func() { l.client.SetEndpoints(l.etcdAddresses()...) }()
 		if err := l.replaceMember(ctx, index, current.Controls[index], placed); err != nil {
 			return nil, fmt.Errorf("replace etcd's member: %w", err)
 		}
@@ -77,6 +74,28 @@ func (l *Leader) stepMember(ctx context.Context, name, oldURL, newURL string) (d
 		_, err = l.client.MemberAdd(ctx, []string{newURL})
 	}
 	return false, err
+}
+
+// watchMembers has the status name those of etcd that don't answer, since nothing else would show that one more loss costs the quorum.
+func (l *Leader) watchMembers(ctx context.Context) {
+	const interval = 5 * time.Second
+	for len(l.options.Metadata) == 0 && chans.Sleep(ctx, interval) {
+		var absent []string
+		t := l.fleet.Topology()
+		for _, control := range t.Controls {
+			if !l.memberAnswers(ctx, control) && ctx.Err() == nil {
+				absent = append(absent, fmt.Sprintf("etcd's member in zone %s does not answer at %s: start it, or run zoneproof machine add --control", t.Zones[control.Zone], control.Metadata))
+			}
+		}
+		l.holds.set("members", absent...)
+	}
+}
+
+func (l *Leader) memberAnswers(ctx context.Context, control topology.Control) bool {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	_, err := l.client.Status(ctx, control.Metadata)
+	return err == nil
 }
 
 // leaveIfReplaced stops an instance whose name has gone to another machine. It could else win the election, where no command finds it.

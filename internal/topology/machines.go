@@ -63,8 +63,13 @@ func (t *Topology) Machine(name string) *Machine {
 
 // MayLead says that no drain keeps a seat from being the primary.
 func (t *Topology) MayLead(shard int, zone Zone) bool {
+	return !t.Drained(shard, zone) && !t.retiring(t.Shards[shard].Seats[zone].Machine)
+}
+
+// Drained says that an operator has drained a seat's zone or its machine.
+func (t *Topology) Drained(shard int, zone Zone) bool {
 	m := t.Machine(t.Shards[shard].Seats[zone].Machine)
-	return !t.Policy.Drained[zone] && (m == nil || (!m.Drained && !m.Retiring))
+	return t.Policy.Drained[zone] || m != nil && m.Drained
 }
 
 // Upgrading says that the machines are not all to run the same image.

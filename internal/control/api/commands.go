@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/topology"
 )
 
@@ -24,7 +25,17 @@ func (c *Client) Change(ctx context.Context, command string, request any) (*topo
 	return t, c.Call(ctx, command, request, t)
 }
 
-// AwaitDrained returns once every shard has a primary, and none is on the target.
+// PlaceControl outlasts a change of the active instance, which stops at once if it is the one to be replaced.
+func (c *Client) PlaceControl(ctx context.Context, placed topology.Control) (*topology.Topology, error) {
+	for began := time.Now(); ; {
+		t, err := c.Change(ctx, PlaceControlCommand, placed)
+		if !errors.Is(err, ErrUnavailable) || time.Since(began) > answerTimeout || !chans.Sleep(ctx, pollInterval) {
+			return t, err
+		}
+	}
+}
+
+// AwaitDrained returns once every shard has a primary, none is on the target, and no move counts on a seat there.
 // It outlasts a change of the active instance, and reports each change of progress.
 func (c *Client) AwaitDrained(ctx context.Context, target string, report func(string)) error {
 	for last := ""; ; {
@@ -59,6 +70,14 @@ func (s *Status) undrained(target string) string {
 	for _, shard := range s.Cluster.Shards {
 		if shard.Primary == "" {
 			return fmt.Sprintf("shard %d has no primary yet", shard.Shard)
+		}
+	}
+	for i, shard := range s.Topology.Shards {
+		for zone, seat := range shard.Seats {
+			named := target == "zone:"+s.Topology.Zones[zone] || target == "machine:"+seat.Machine
+			if named && shard.Move != (topology.Move{}) && int(shard.Move.Zone) != zone {
+				return fmt.Sprintf("%s has one of the two current copies of shard %d, until %s has moved", target, i, s.Topology.NodeName(i, shard.Move.Zone))
+			}
 		}
 	}
 	return ""

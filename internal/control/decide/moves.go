@@ -109,9 +109,15 @@ func (w World) mayMove(next *topology.Topology, index int, from topology.Machine
 	if node := next.NodeName(index, from.Zone); w.Keyless[node] {
 		return fmt.Errorf("etcd has lost the credentials of %s: zoneproof reissue", node)
 	}
+	if seen.unfoundedWithout(from.Zone) {
+		return nil
+	}
 	for zone := range topology.Zone(topology.Zones) {
-		if !seen.Led || seen.Primary == from.Zone || (zone != from.Zone && !seen.Current[zone]) {
+		switch {
+		case !seen.Led || seen.Primary == from.Zone || (zone != from.Zone && !seen.Current[zone]):
 			return fmt.Errorf("shard %d needs a primary and a caught-up replica in the other zones", index)
+		case zone != from.Zone && seen.Current[from.Zone] && next.Drained(index, zone): // which announces that it may be stopped
+			return fmt.Errorf("shard %d would have one copy if its drained seat in zone %s were stopped", index, next.Zones[zone])
 		}
 	}
 	return nil

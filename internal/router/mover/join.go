@@ -107,7 +107,7 @@ func (j *joining) begin(ctx context.Context) error {
 	case !j.again && !j.fleet.ReachesAll():
 		return errAbsent
 	case j.shard == 1 && (j.fleet.HasOldNode() || j.fleet.HasOldRouter()):
-		return lastingError("a cluster of one shard gets a second only once every node and router runs this release: finish the upgrade")
+		return lastingError("a cluster of one shard gets a second only once every node and router runs this release: finish the upgrade, and close the connections that keep a replaced router running")
 	}
 	begun, err := j.tellAll(ctx, wire.JoinCall{Op: wire.BeginJoin})
 	switch {
