@@ -87,7 +87,10 @@ func (p *Planner) build(scope Scope, s *Statement) (plan *Plan, err error) {
 		case 0:
 			plan = emptyPlan
 		case 1:
-			plan, err = classify(naming.New(p.cache.indexOf(scope.Catalog), scope), s, tree[0].GetStmt())
+			names := naming.New(p.cache.indexOf(scope.Catalog), scope)
+			if plan, err = classify(names, s, tree[0].GetStmt()); err == nil && plan.Has(effect.Writes) && len(s.literals) == 0 {
+				plan.RowWrite = rowWriteOf(names, plan, tree[0].GetStmt())
+			}
 		default:
 			err = parser.ErrSeveralCommands
 		}

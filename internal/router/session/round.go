@@ -46,6 +46,8 @@ type round struct {
 	// namesStart says that those are several, and that they or the database name statement_timestamp.
 	namesStart bool
 	lone       loneStatement
+	// inSeries is the first command at which a batch may begin.
+	inSeries int
 
 	work    txn.Work
 	scratch execute.Scratch
@@ -104,7 +106,7 @@ func (s *session) run() {
 		return
 	}
 	s.carried.begin()
-	s.lone = loneStatement{}
+	s.lone, s.inSeries = loneStatement{}, 0
 	for s.FirstCommand(); s.Command() < len(s.commands) && !s.Out.Broken; s.NextCommand() {
 		c := &s.commands[s.Command()]
 		if s.skipping && !c.endsTransaction() {
@@ -150,6 +152,9 @@ func (s *session) dispatch(c *command) error {
 		return c.err
 	}
 	if err := s.timeCommand(c); err != nil {
+		return err
+	}
+	if ran, err := s.runBatch(c); ran || err != nil {
 		return err
 	}
 	switch c.kind {

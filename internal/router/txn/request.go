@@ -7,6 +7,7 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/router/globalindex"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
@@ -31,6 +32,9 @@ type Request struct {
 	// Basis is what sent it to its shard, if it uses sharded rows (rule 31).
 	Basis *owners.Basis
 
+	// Stores are the values for which it is likely to need entries.
+	Stores []wire.Value
+
 	// The rest says how to open a part, if the transaction has none on the shard.
 	Scope wire.Scope
 	Key   uint64
@@ -38,6 +42,8 @@ type Request struct {
 	Whole bool
 	// NeverIdle says that the part waits only while other shards work.
 	NeverIdle bool
+	// OutOfOrder says that the transaction may hold backends that it would have taken later. It waits only briefly for this one.
+	OutOfOrder bool
 	// Outside makes it a transaction of its own, beside the client's.
 	Outside bool
 }
@@ -131,6 +137,10 @@ func (co *Coordinator) exchangeFor(shard int, r Request) (_ *exchange, err error
 	}
 	x := co.newExchange(p, r.Steps, r.End, r.Sink)
 	x.last, x.embedding, x.full, x.basis = r.Last, r.Embedding, r.Full, r.Basis
+	x.outOfOrder = r.OutOfOrder && x.opens
+	if len(r.Stores) > 0 {
+		co.expectEntries(shard, globalindex.EntriesOf(r.Stores))
+	}
 	if r.Catalog != nil {
 		x.request.Catalog = r.Catalog.Version
 	}
