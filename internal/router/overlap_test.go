@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/postgres/pgtest"
@@ -106,12 +108,13 @@ func startOverlapTwins(t testing.TB, options dev.Options) (stockURL string, clus
 	return stockURL, cluster
 }
 
-func TestPipelinedWritesOverlap(t *testing.T) {
+func TestPipelinesOverlap(t *testing.T) {
 	t.Parallel()
 	stockURL, cluster := startOverlapTwins(t, dev.Options{Shards: 3, Routers: 1})
 	for name, test := range devtest.InOrder(map[string]func(twins){
 		"only what is safe": testWhatOverlaps, "answers": testOverlappedAnswers, "in a block": testOverlapInBlock,
 		"serials": testOverlappedSerials, "order of locks": testOverlapKeepsLockOrder, "new schema": testOverlapAfterDDL,
+		"reads": testOverlappedReads, "beside a writer": testOverlapBesideAWriter,
 	}) {
 		t.Run(name, func(t *testing.T) {
 			w := twins{t, cluster, dialNoting(t, stockURL), dialNoting(t, cluster.URL(0))}
@@ -229,6 +232,60 @@ func testOverlapKeepsLockOrder(w twins) {
 	require.Equal(w, answers(w.T, w.stock.Conn, batchOf(update)()), <-done)
 }
 
+func testOverlappedReads(w twins) {
+	w.batch("by key", batchOf("SELECT k, n, m FROM plain WHERE k = $1"))
+	w.batch("with a join", batchOf("SELECT k, count(*) FROM plain JOIN child USING (k) WHERE k = $1 AND k % 4 > 0 GROUP BY k"))
+	w.batch("the first error", batchOf("SELECT n / (k < 12)::int FROM plain WHERE k = $1"))
+	w.batch("after writes", func() *pgx.Batch {
+		return queue(batchOf("UPDATE plain SET n = k WHERE k = $1")(), "SELECT n FROM plain WHERE k = $1")
+	})
+
+	// In series, a first query that never ends would keep the others from their shards.
+	watcher := dial(w.T, w.cluster.URL(0))
+	reading := func() string {
+		return watcher.must("SELECT count(*) FROM pg_locks WHERE relation = 'plain'::regclass AND mode = 'AccessShareLock'")
+	}
+	overlapped := false
+	for deadline := time.Now().Add(time.Minute); !overlapped && time.Now().Before(deadline); {
+		conn, done := dialNoting(w.T, w.cluster.URL(0)), make(chan struct{})
+		go func() {
+			defer close(done)
+			answers(w.T, conn.Conn, batchOf("SELECT pg_sleep(3600)::text FROM plain WHERE k = $1")())
+		}()
+		for tries := 0; !overlapped && tries < 20; tries++ {
+			time.Sleep(10 * time.Millisecond)
+			overlapped = reading() == "3"
+		}
+		for !chans.Closed(done) {
+			require.NoError(w, conn.PgConn().CancelRequest(w.Context()))
+			chans.SleepUnless(w.Context(), 100*time.Millisecond, done)
+		}
+	}
+	require.True(w, overlapped)
+}
+
+// A writer raises one row after another, from the last key to the first. So no later statement may see a lower value.
+func testOverlapBesideAWriter(w twins) {
+	writer, done := dial(w.T, w.cluster.URL(0)), make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 10 {
+			for k := batchSize - 1; k >= 0; k-- {
+				writer.do(query(fmt.Sprintf("UPDATE touched SET n = n + 1 WHERE k = %d", k)))
+			}
+		}
+	}()
+	for writing := true; writing; writing = !chans.Closed(done) {
+		var values []int
+		for line := range slices.Chunk(answers(w.T, w.routed.Conn, batchOf("SELECT n FROM touched WHERE k = $1")()), 2) {
+			n, err := strconv.Atoi(line[0])
+			require.NoError(w, err)
+			values = append(values, n)
+		}
+		require.True(w, slices.IsSorted(values), values)
+	}
+}
+
 // A unique index that has gone proves nothing.
 func testOverlapAfterDDL(w twins) {
 	const update = "UPDATE child SET id = id WHERE k = $1 AND n = $2"
@@ -238,8 +295,8 @@ func testOverlapAfterDDL(w twins) {
 	require.False(w, w.overlaps(update, 1))
 }
 
-// BenchmarkPipelinedWrites times one client's batches of 100, on four shards and on a stock server that has no standby and syncs nothing.
-func BenchmarkPipelinedWrites(b *testing.B) {
+// BenchmarkPipelines times one client's batches of 100, on four shards and on a stock server that has no standby and syncs nothing.
+func BenchmarkPipelines(b *testing.B) {
 	stockURL, cluster := startOverlapTwins(b, dev.Options{Shards: 4, Routers: 1, RTT: time.Millisecond})
 	for _, side := range [][2]string{{"stock", stockURL}, {"cluster", cluster.URL(0)}} {
 		conn, err := pgx.Connect(b.Context(), side[1])

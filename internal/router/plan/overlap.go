@@ -15,10 +15,10 @@ import (
 	"zoneproof/internal/sql/effect"
 )
 
-// RowWrite describes an INSERT of listed rows, or an UPDATE or DELETE of one table by equalities, that uses no other row.
-// Once it has changed as many rows as it names, those are locked. So it would have done the same at any later
+// NamedRows describes a statement that uses no rows but those that it lists, or picks from one table by equalities.
+// Once such a write has changed as many rows as it names, those are locked. So it would have done the same at any later
 // moment of its transaction, and may overlap with such statements on other shards. See journal/decisions/overlap.md.
-type RowWrite struct {
+type NamedRows struct {
 	// Rows counts those that it names.
 	Rows int
 	// Serials are the columns of a lone row that it leaves to an interleaved sequence.
@@ -27,7 +27,7 @@ type RowWrite struct {
 	Table, Qualified string
 
 	table *catalog.Relation
-	// equalities are those of an UPDATE or DELETE.
+	// equalities are nil for an INSERT.
 	equalities []equality
 }
 
@@ -37,37 +37,40 @@ type equality struct {
 	param  int
 }
 
-// rowWriteEffects lists all that such a statement may do. Its code may only compute, and ask when the transaction began.
-var rowWriteEffects = effect.Of(
-	effect.Writes, effect.KeyParams, effect.MayFill, effect.UserTypes, effect.TakesObjects, effect.Advances, effect.OneShard,
-	effect.Opaque, effect.CallsVolatile, effect.ReachesVolatile, effect.FiresAfterRows,
-	effect.Clock, effect.DefaultClock, effect.SharedClock, effect.WrappedClock, effect.HiddenClock, effect.GivenClock,
+// These list all that such a statement may do. A write's code may only compute, and ask when the transaction began.
+var (
+	overlapsReads  = effect.Of(effect.KeyParams, effect.UserTypes, effect.TakesObjects)
+	overlapsWrites = effect.Of(
+		effect.KeyParams, effect.UserTypes, effect.TakesObjects, effect.Writes, effect.MayFill, effect.Advances, effect.Draws, effect.OneShard,
+		effect.Opaque, effect.CallsVolatile, effect.ReachesVolatile, effect.FiresAfterRows,
+		effect.Clock, effect.DefaultClock, effect.SharedClock, effect.WrappedClock, effect.HiddenClock, effect.GivenClock,
+	)
 )
 
-// rowWriteOf takes a finished plan, and returns nil unless its statement is one.
-func rowWriteOf(n naming.Names, p *Plan, node *pg.Node) *RowWrite {
+// OnlySelects is true of a query that has no effect, and reads no clock.
+func (p *Plan) OnlySelects() bool {
 	effects := p.Effects
-	effects.Remove(effect.Draws)
-	stmt, writes := ast.Unwrap(node).(interface {
-		GetRelation() *pg.RangeVar
-		GetWithClause() *pg.WithClause
-	})
-	if !writes || p.Kind != Query || !effects.Within(rowWriteEffects) || p.Settings != nil || p.Conflict != nil || stmt.GetWithClause() != nil {
+	effects.Remove(effect.OneShard, effect.ReadsCopies)
+	return p.Kind == Query && p.Tag == "SELECT" && effects.Within(overlapsReads) && !p.Gathers() && p.Settings == nil
+}
+
+// namedRowsOf takes a finished plan, and returns nil unless its statement is such a one.
+func namedRowsOf(n naming.Names, p *Plan, node *pg.Node) *NamedRows {
+	if p.Kind != Query || !p.Effects.Within(overlapsWrites) || p.Settings != nil || p.Conflict != nil {
 		return nil
 	}
-	tables := n.Meanings(stmt.GetRelation())
-	if len(tables) != 1 || tables[0].Key == "" {
-		return nil
-	}
-	w := &RowWrite{Rows: 1, table: tables[0], Table: ast.Spelled(stmt.GetRelation()), Qualified: pgsql.Qualified(tables[0].Schema, tables[0].Name)}
+	w := &NamedRows{Rows: 1}
 	var named bool
-	switch stmt := stmt.(type) {
+	switch stmt := ast.Unwrap(node).(type) {
 	case *pg.InsertStmt:
-		named = w.noteRows(n, stmt)
+		named = w.noteTable(n, stmt.GetRelation(), stmt.GetWithClause()) && w.noteRows(n, stmt)
 	case *pg.UpdateStmt:
-		named = stmt.GetFromClause() == nil && w.noteEqualities(stmt.GetWhereClause())
+		named = w.noteTable(n, stmt.GetRelation(), stmt.GetWithClause()) && stmt.GetFromClause() == nil && w.noteEqualities(stmt.GetWhereClause())
 	case *pg.DeleteStmt:
-		named = stmt.GetUsingClause() == nil && w.noteEqualities(stmt.GetWhereClause())
+		named = w.noteTable(n, stmt.GetRelation(), stmt.GetWithClause()) && stmt.GetUsingClause() == nil && w.noteEqualities(stmt.GetWhereClause())
+	case *pg.SelectStmt:
+		from := stmt.GetFromClause()
+		named = p.OnlySelects() && len(from) == 1 && w.noteTable(n, from[0].GetRangeVar(), stmt.GetWithClause()) && w.noteEqualities(stmt.GetWhereClause())
 	}
 	if !named || p.Has(effect.Draws) && w.Serials == nil || ast.HasSubquery(node) {
 		return nil
@@ -75,7 +78,17 @@ func rowWriteOf(n naming.Names, p *Plan, node *pg.Node) *RowWrite {
 	return w
 }
 
-func (w *RowWrite) noteRows(n naming.Names, stmt *pg.InsertStmt) bool {
+// noteTable reports whether a name surely means a sharded table, whose columns keep their names.
+func (w *NamedRows) noteTable(n naming.Names, name *pg.RangeVar, with *pg.WithClause) bool {
+	tables := n.Meanings(name)
+	if with != nil || name.GetAlias().GetColnames() != nil || len(tables) != 1 || tables[0].Key == "" {
+		return false
+	}
+	w.table, w.Table, w.Qualified = tables[0], ast.Spelled(name), pgsql.Qualified(tables[0].Schema, tables[0].Name)
+	return true
+}
+
+func (w *NamedRows) noteRows(n naming.Names, stmt *pg.InsertStmt) bool {
 	source := stmt.GetSelectStmt().GetSelectStmt()
 	rows := source.GetValuesLists()
 	if w.Rows = len(rows); w.Rows == 0 || !IsBareList(source) || slices.ContainsFunc(rows, func(row *pg.Node) bool { return n.ReturnsSet(row) }) {
@@ -93,7 +106,7 @@ func (w *RowWrite) noteRows(n naming.Names, stmt *pg.InsertStmt) bool {
 }
 
 // noteEqualities reports whether it knows of any.
-func (w *RowWrite) noteEqualities(condition *pg.Node) bool {
+func (w *NamedRows) noteEqualities(condition *pg.Node) bool {
 	if all := condition.GetBoolExpr(); all.GetBoolop() == pg.BoolExprType_AND_EXPR {
 		for _, each := range all.GetArgs() {
 			w.noteEqualities(each)
@@ -121,8 +134,8 @@ const uniqueSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_namespace n
 				AND (a.atttypid OPERATOR(pg_catalog.=) given.type OR ARRAY[a.atttypid, given.type] OPERATOR(pg_catalog.<@) '{20,21,23}'
 					OR ARRAY[a.atttypid, given.type] OPERATOR(pg_catalog.<@) '{25,1043}'))))`
 
-// UniqueQuery asks whether an UPDATE or DELETE whose parameters have some types can match only one row. It is empty for an INSERT.
-func (w *RowWrite) UniqueQuery(types []uint32) string {
+// UniqueQuery asks whether a statement whose parameters have some types can match only one row. It is empty for an INSERT.
+func (w *NamedRows) UniqueQuery(types []uint32) string {
 	if w.equalities == nil {
 		return ""
 	}
@@ -134,7 +147,7 @@ func (w *RowWrite) UniqueQuery(types []uint32) string {
 }
 
 // GivingSerials returns the text of an INSERT that takes the value of each of its Serials' nextval from a further parameter.
-func (w *RowWrite) GivingSerials(sql string, params int, forms []SerialForm) string {
+func (w *NamedRows) GivingSerials(sql string, params int, forms []SerialForm) string {
 	l := layoutOfInsert(sql)
 	columnsEnd, rowEnd := l.Tokens[l.source-1].Start, l.Tokens[l.clauses-1].Start
 	var columns, values string

@@ -88,8 +88,8 @@ func (p *Planner) build(scope Scope, s *Statement) (plan *Plan, err error) {
 			plan = emptyPlan
 		case 1:
 			names := naming.New(p.cache.indexOf(scope.Catalog), scope)
-			if plan, err = classify(names, s, tree[0].GetStmt()); err == nil && plan.Has(effect.Writes) && len(s.literals) == 0 {
-				plan.RowWrite = rowWriteOf(names, plan, tree[0].GetStmt())
+			if plan, err = classify(names, s, tree[0].GetStmt()); err == nil && plan.Has(effect.KeyParams) {
+				plan.NamedRows = namedRowsOf(names, plan, tree[0].GetStmt())
 			}
 		default:
 			err = parser.ErrSeveralCommands

@@ -46,7 +46,7 @@ type round struct {
 	// namesStart says that those are several, and that they or the database name statement_timestamp.
 	namesStart bool
 	lone       loneStatement
-	// inSeries is the first command at which a batch may begin.
+	// inSeries is the first command at which an overlap may begin.
 	inSeries int
 
 	work    txn.Work
@@ -154,7 +154,7 @@ func (s *session) dispatch(c *command) error {
 	if err := s.timeCommand(c); err != nil {
 		return err
 	}
-	if ran, err := s.runBatch(c); ran || err != nil {
+	if ran, err := s.runOverlapped(c); ran || err != nil {
 		return err
 	}
 	switch c.kind {

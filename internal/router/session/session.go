@@ -97,11 +97,11 @@ type transactions interface {
 
 type session struct {
 	*txn.State
-	client  connection
-	planner *plan.Planner
-	exec    execution
-	batches batchFinder
-	co      transactions
+	client   connection
+	planner  *plan.Planner
+	exec     execution
+	overlaps overlapFinder
+	co       transactions
 	// settings are a [guc.Session].
 	settings interface{ Report() }
 
@@ -131,7 +131,7 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	})
 	defer exec.Release()
 	defer co.Close()
-	s.exec, s.batches, s.co, s.settings = exec, execute.Batches(exec), co, &s.Config
+	s.exec, s.overlaps, s.co, s.settings = exec, execute.Overlaps(exec), co, &s.Config
 	s.carry(client, co, exec)
 	s.listHot(client, co, exec)
 	s.serve(txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.Lane != nil && client.Lane.TakesOver()})

@@ -16,17 +16,17 @@ import (
 )
 
 // withSerials returns the calls, as those of a statement that is given its serials if theirs would draw any. The values rise in their order.
-func (b *Batch) withSerials() ([]batched, error) {
-	s, st := b.s, b.drawer()
+func (o *Overlap) withSerials() ([]routedCall, error) {
+	s, st := o.s, o.drawer()
 	if st == nil {
-		return b.calls, nil
+		return o.calls, nil
 	}
-	w, at := st.plan.RowWrite, waits.Now()
+	w, at := st.plan.NamedRows, waits.Now()
 	d := draw.Drawer{Env: s.Env, Catalog: st.scope.Catalog, Table: w.Table, Sequences: st.plan.Sequences, Outside: s.Tx.Untouched(), Scope: wire.ManyShards}
 	if len(w.Serials) != len(d.Sequences) { // two columns would have drawn in turn
 		return nil, overlap.ErrInSeries
 	}
-	for _, c := range b.calls {
+	for _, c := range o.calls {
 		d.Shards = append(d.Shards, c.shard)
 	}
 	slices.Sort(d.Shards)
@@ -42,7 +42,7 @@ func (b *Batch) withSerials() ([]batched, error) {
 		} else if parts == nil || parts[0].Step == 0 {
 			return nil, overlap.ErrInSeries
 		}
-		if drawn[i], err = d.Rising(column, parts, len(b.calls)); err != nil {
+		if drawn[i], err = d.Rising(column, parts, len(o.calls)); err != nil {
 			return nil, err
 		}
 		forms[i], given.types = form, append(given.types, pgtype.Int8OID)
@@ -51,7 +51,7 @@ func (b *Batch) withSerials() ([]batched, error) {
 	if err := s.refresh(given); err != nil {
 		return nil, err
 	}
-	calls := slices.Clone(b.calls)
+	calls := slices.Clone(o.calls)
 	for row := range calls {
 		var values [][]byte
 		for _, serial := range drawn {

@@ -9,20 +9,20 @@ import (
 	"zoneproof/internal/router/txn"
 )
 
-// leastBatchCommands is fewer than any batch has.
-const leastBatchCommands = 8
+// leastOverlapCommands is fewer than any overlap has.
+const leastOverlapCommands = 8
 
-// batchFinder is [execute.Batches].
-type batchFinder func(iter.Seq[execute.Call]) *execute.Batch
+// overlapFinder is [execute.Overlaps].
+type overlapFinder func(iter.Seq[execute.Call]) *execute.Overlap
 
-// runBatch reports whether it has run the commands from the running one on as a batch. The last of those is then the running one.
-func (s *session) runBatch(c *command) (ran bool, err error) {
+// runOverlapped reports whether it has run the commands from the running one on at once. The last of those is then the running one.
+func (s *session) runOverlapped(c *command) (ran bool, err error) {
 	first := s.Command()
-	if len(s.commands)-first < leastBatchCommands || first < s.inSeries || c.kind != pgmsg.Bind && c.kind != pgmsg.Parse {
+	if len(s.commands)-first < leastOverlapCommands || first < s.inSeries || c.kind != pgmsg.Bind && c.kind != pgmsg.Parse {
 		return false, nil
 	}
 	ends := []int{first}
-	batch := s.batches(func(yield func(execute.Call) bool) {
+	found := s.overlaps(func(yield func(execute.Call) bool) {
 		for {
 			call, size := s.callAt(ends[len(ends)-1])
 			if ends = append(ends, ends[len(ends)-1]+size); size == 0 || !yield(call) {
@@ -30,21 +30,21 @@ func (s *session) runBatch(c *command) (ran bool, err error) {
 			}
 		}
 	})
-	if s.inSeries = ends[batch.Seen()]; batch.Len() == 0 {
+	if s.inSeries = ends[found.Seen()]; found.Len() == 0 {
 		return false, nil
 	}
 	if t := &s.timeouts; t.statement.Cause != nil { // they have the sum of their times
-		t.statement.At = t.statement.At.Add(time.Duration(batch.Len()-1) * s.Settings().Timeouts.Statement)
+		t.statement.At = t.statement.At.Add(time.Duration(found.Len()-1) * s.Settings().Timeouts.Statement)
 		s.arm(txn.Earlier(s.transactionDeadline(), t.statement), false)
 	}
-	if ran, err = batch.Run(); err != nil {
+	if ran, err = found.Run(); err != nil {
 		return false, err
 	}
 	s.UntimeStatement()
 	if !ran {
 		return false, s.timeCommand(c)
 	}
-	s.ResumeAt(ends[batch.Len()])
+	s.ResumeAt(ends[found.Len()])
 	return true, nil
 }
 
