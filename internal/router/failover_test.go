@@ -47,6 +47,11 @@ func (f fixture) count(t *testing.T, sqls ...string) *counters {
 
 func (c *counters) once(ctx context.Context, conn *pgconn.PgConn, sql string) error {
 	_, err := conn.Exec(ctx, sql).ReadAll()
+	return c.count(ctx, conn, err)
+}
+
+// count takes a transaction's outcome.
+func (c *counters) count(ctx context.Context, conn *pgconn.PgConn, err error) error {
 	e, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case err == nil:

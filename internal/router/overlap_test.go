@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,19 +93,22 @@ func (w twins) overlaps(sql string, more ...any) bool {
 	return false
 }
 
+func createOverlapTables(t testing.TB, url string, sharded bool) {
+	conn, err := pgconn.Connect(t.Context(), url)
+	require.NoError(t, err)
+	require.NoError(t, conn.Exec(t.Context(), overlapTablesSQL).Close())
+	for i := 0; sharded && i < len(overlapTables); i++ {
+		require.NoError(t, conn.Exec(t.Context(), "SELECT zoneproof.shard_table('"+overlapTables[i]+"', 'k')").Close())
+	}
+	require.NoError(t, conn.Close(t.Context()))
+}
+
 func startOverlapTwins(t testing.TB, options dev.Options) (stockURL string, cluster *devtest.Shared) {
 	scratch := pgtest.NewScratch(t)
 	scratch.InitDB("stock")
 	stockURL, cluster = scratch.Serve("stock", "timezone=UTC", "fsync=off").URL, devtest.Share(t, options)
-	for _, url := range []string{stockURL, cluster.URL(0)} {
-		conn, err := pgconn.Connect(t.Context(), url)
-		require.NoError(t, err)
-		require.NoError(t, conn.Exec(t.Context(), overlapTablesSQL).Close())
-		for i := 0; url != stockURL && i < len(overlapTables); i++ {
-			require.NoError(t, conn.Exec(t.Context(), "SELECT zoneproof.shard_table('"+overlapTables[i]+"', 'k')").Close())
-		}
-		require.NoError(t, conn.Close(t.Context()))
-	}
+	createOverlapTables(t, stockURL, false)
+	createOverlapTables(t, cluster.URL(0), true)
 	return stockURL, cluster
 }
 
@@ -277,7 +281,7 @@ func testOverlapBesideAWriter(w twins) {
 	}()
 	for writing := true; writing; writing = !chans.Closed(done) {
 		var values []int
-		for line := range slices.Chunk(answers(w.T, w.routed.Conn, batchOf("SELECT n FROM touched WHERE k = $1")()), 2) {
+		for line := range slices.Chunk(answers(w.T, w.routed.Conn, batchOf("SELECT n FROM touched WHERE k = $1 AND (k > 0 OR pg_sleep(0.1) IS NOT NULL)")()), 2) {
 			n, err := strconv.Atoi(line[0])
 			require.NoError(w, err)
 			values = append(values, n)
@@ -293,6 +297,63 @@ func testOverlapAfterDDL(w twins) {
 	require.True(w, w.overlaps(update, 1))
 	w.query("DROP INDEX once")
 	require.False(w, w.overlaps(update, 1))
+}
+
+// Each client adds to rows of its own, so that its batches do overlap. Every other one is in a block that has a shard already.
+func TestOverlappedPipelinesThroughALostZone(t *testing.T) {
+	t.Parallel()
+	const clients = 4
+	cluster := devtest.Start(t, dev.Options{Shards: 3, Routers: 3, FrontDoor: true})
+	createOverlapTables(t, cluster.URL(0), true)
+	dial(t, cluster.URL(0)).must(fmt.Sprintf("INSERT INTO plain SELECT k, 0 FROM generate_series(0, %d) k", clients*batchSize))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var all counters
+	var each [clients]counters
+	for i := range each {
+		conn := dialNoting(t, cluster.FrontDoorURL()).Conn
+		all.group.Go(func() (err error) {
+			for ctx.Err() == nil && err == nil {
+				err = each[i].addInBatch(t.Context(), conn, i)
+			}
+			return err
+		})
+	}
+	progress := func() {
+		for i := range each {
+			goal := each[i].applied.Load() + 3
+			require.Eventually(t, func() bool { return each[i].applied.Load() >= goal }, patience, time.Millisecond)
+		}
+	}
+	progress()
+	cluster.Kill("zone:a")
+	progress()
+	stop()
+	require.NoError(t, all.group.Wait())
+	reader := dial(t, cluster.FrontDoorURL())
+	for i := range each {
+		rows := fmt.Sprintf(" FROM plain WHERE k / %d = %d", batchSize, i)
+		require.Equal(t, "1", reader.must("SELECT count(DISTINCT n)"+rows))
+		added, err := strconv.ParseInt(reader.must("SELECT min(n)"+rows), 10, 64)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, added, each[i].applied.Load())
+		require.LessOrEqual(t, added, each[i].applied.Load()+each[i].unknown.Load())
+	}
+}
+
+func (c *counters) addInBatch(ctx context.Context, conn *pgx.Conn, client int) error {
+	b, block := new(pgx.Batch), client%2 == 1
+	if block {
+		b.Queue("BEGIN")
+		b.Queue("SELECT FROM plain WHERE k = $1 FOR UPDATE", client*batchSize)
+	}
+	for k := range batchSize {
+		b.Queue("UPDATE plain SET n = n + 1 WHERE k = $1", client*batchSize+k)
+	}
+	if block {
+		b.Queue("COMMIT")
+	}
+	return c.count(ctx, conn.PgConn(), conn.SendBatch(ctx, b).Close())
 }
 
 // BenchmarkPipelines times one client's batches of 100, on four shards and on a stock server that has no standby and syncs nothing.
