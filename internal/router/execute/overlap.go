@@ -40,7 +40,6 @@ type Overlap struct {
 	calls []routedCall
 	// reads says that they are queries, and all of their transaction. Otherwise all are writes.
 	reads bool
-	// seen counts the calls that it has looked at, and found no better for.
 	seen  int
 	bytes int
 	// unnamed is that statement as the calls so far leave it.
@@ -69,8 +68,10 @@ func allowsOverlap(s *executor.Env) bool {
 	return s.View.Map().Shards() > 1 && !s.Isolated() && !tx.Failed() && !tx.DDL() && !tx.Dynamic.Shown() && !tx.Clock.SharesStart() && !s.Repeating()
 }
 
-// Len counts the first calls that Run would run, and Seen those among which no other overlap is worth looking for.
-func (o *Overlap) Len() int  { return len(o.calls) }
+// Len counts the first calls, which Run would run.
+func (o *Overlap) Len() int { return len(o.calls) }
+
+// Seen counts those among which no other overlap is worth looking for.
 func (o *Overlap) Seen() int { return o.seen }
 
 func (o *Overlap) gather(calls iter.Seq[Call]) {
