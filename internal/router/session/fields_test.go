@@ -30,7 +30,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 	names, _ := reflect.TypeFor[execute.Session]().FieldByName("names")
 	for of, fate := range map[reflect.Type]fates{
 		reflect.TypeFor[session](): {
-			carried: "skipping", disposable: "client planner carried timeouts terminated round", parts: "State exec co settings",
+			carried: "skipping", disposable: "client planner carried timeouts terminated round", parts: "State exec overlaps co settings",
 		},
 		reflect.TypeFor[txn.State](): {
 			carried: "role token unheard Channels", pinning: "Tx Locks",
