@@ -37,7 +37,19 @@ Holds delay writers' answers, so only reads by a unique key get them, and 250 at
 
 ## Figures
 
-FIGURES
+    go test ./internal/router -run - -bench Pipelines -benchtime 15x
+
+One client sends batches of 100 statements to four shards, with 1 ms between zones, on 8 cores and with data in memory. The builds ran alternately, three times. Each figure is a mean that includes the first batch.
+
+| ms for a batch | In series | Overlapped | Stock PostgreSQL, with no standby |
+|---|---|---|---|
+| Inserts | 92; 94; 96 | 16; 15; 15 | 1.1 to 1.5 |
+| Updates | 92; 94; 95 | 16; 15; 15 | 1.7 to 1.9 |
+| Inserts with two serials and `now()` | 158; 156; 161 | 50; 46; 54 | 1.2 to 1.5 |
+| Reads | 174; 169; 180 | 17; 17; 17 | 0.7 to 1.0 |
+
+**The target of 1.5 times the peer is missed.** A synchronous standby would add one round trip to the last column's writes. Ours take one round, and then a commit in two phases, whose prepare, decision and end each pass a gate.
+Each serial takes up to three rounds more.
 
 ## Still in series
 
