@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/link"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/router/resume"
 	"zoneproof/internal/topology"
 )
 
@@ -40,6 +42,10 @@ type rig struct {
 	// deaf keeps what the door sends from the router.
 	deaf atomic.Bool
 	link atomic.Pointer[faultyLink]
+	// unheard loses all output until the trap is sprung.
+	unheard atomic.Bool
+	// evictions counts the bookmarks that tell of one under way.
+	evictions atomic.Int64
 }
 
 func newRig(t *testing.T, cluster *devtest.Cluster) *rig {
@@ -83,7 +89,7 @@ type faultyLink struct {
 }
 
 func (l *faultyLink) Read(into []byte) (int, error) {
-	if l.unread.Len() == 0 {
+	for l.unread.Len() == 0 {
 		header, err := l.frames.Peek(5)
 		if err != nil {
 			return 0, err
@@ -93,9 +99,19 @@ func (l *faultyLink) Read(into []byte) (int, error) {
 			return 0, err
 		}
 		var out protocol.Output
-		if trap := l.rig.trap.Load(); trap != nil && kind == protocol.KindOutput && out.Decode(l.unread.Bytes()[5:], 1) == nil && out.Cost != 0 && (*trap)(&out) {
+		if kind != protocol.KindOutput || out.Decode(l.unread.Bytes()[5:], 1) != nil || out.Cost == 0 {
+			break
+		}
+		if slices.ContainsFunc(out.Keeps, func(k protocol.Keep) bool { return string(k.Key) == string(resume.KeptEvictions) && len(k.Value) > 0 }) {
+			l.rig.evictions.Add(1)
+		}
+		if trap := l.rig.trap.Load(); trap != nil && (*trap)(&out) {
 			l.rig.trap.Store(nil)
+			l.rig.unheard.Store(false)
 			return 0, io.ErrUnexpectedEOF
+		}
+		if l.rig.unheard.Load() {
+			l.unread.Reset()
 		}
 	}
 	return l.unread.Read(into)

@@ -42,8 +42,8 @@ func TestSessionsMove(t *testing.T) {
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, *rig){
 		"a lost answer": testLostAnswers, "a late request": testLateRequests, "what a session holds": testWhatASessionHolds,
 		"what cannot move": testWhatCannotMove, "stored settings": testStoredSettings, "bulk": testBulk, "cancels": testCancels, "tickets": testTickets,
-		"a cancel ends TLS": testCancelEndsTLS,
-		"a lost commit":     testLostCommits, "its own locks": testOwnLocks, "a newer protocol": testNewerProtocol, "writes of a check": testWritesOfACheck,
+		"a cancel ends TLS": testCancelEndsTLS, "needless evictions": testNeedlessEvictions,
+		"a lost commit": testLostCommits, "its own locks": testOwnLocks, "a newer protocol": testNewerProtocol, "writes of a check": testWritesOfACheck,
 		"the first process ID": testFirstProcessID, "a lost commit across shards": testLostCommitAcrossShards, "a held cursor": testHeldCursor,
 	}) {
 		t.Run(name, func(t *testing.T) {

@@ -1,7 +1,9 @@
 package door_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -66,6 +68,27 @@ func testOwnLocks(t *testing.T, r *rig) {
 		session.ask("ROLLBACK")
 		assert.Equal(t, "a", session.value(poll))
 	})
+
+	t.Run("behind a read", func(t *testing.T) {
+		session := r.connect(t, r.url)
+		session.ask("SET zoneproof.idle_lock_timeout = 0")
+		r.abandonWhen(t, func(out *protocol.Output) bool { return bytes.HasSuffix(out.Bytes, []byte("Z\x00\x00\x00\x05T")) })
+		r.unheard.Store(true)
+		session.send(slices.Concat(simple("SELECT FROM t WHERE k = 5"), simple("BEGIN; "+poll)))
+		assert.Equal(t, "<T> SELECT 0 [I]", session.answer())
+		assert.Equal(t, "BEGIN <T> a SELECT 1 [T]", session.answer())
+		session.ask("ROLLBACK")
+	})
+}
+
+func testNeedlessEvictions(t *testing.T, r *rig) {
+	for sql, answer := range devtest.InOrder(map[string]string{"SELECT FROM t WHERE k = -1": "<T> SELECT 0 [I]", "BEGIN": "BEGIN [T]"}) {
+		session, before := r.connect(t, r.url), r.evictions.Load()
+		r.loseWhen(answered)
+		assert.Equal(t, answer, session.ask(sql))
+		require.Nil(t, r.trap.Swap(nil), "no answer was lost")
+		assert.Equal(t, before, r.evictions.Load(), sql)
+	}
 }
 
 // The door has the bookmark that comes before a commit, but the router never hears so, and doesn't send it.

@@ -25,6 +25,13 @@ type takeover struct {
 	protocol.Takeover
 	state   resume.State
 	arrived time.Time
+	// start counts the lane's bytes before the input.
+	start uint64
+}
+
+// sentNoMore reports whether the other router is known to have had no input past a count of the lane's.
+func (t *takeover) sentNoMore(consumed uint64) bool {
+	return t.SentBytes > 0 && consumed-t.start >= t.SentBytes
 }
 
 // greet ends the start of a session. One that is taken over says nothing that its client has not asked for.
@@ -68,7 +75,7 @@ func (c *carried) readTakeover() (*takeover, error) {
 		case err != nil:
 			return nil, err
 		case kind == protocol.TakeoverMessage && cbor.Unmarshal(body, &t.Takeover) == nil && cbor.Unmarshal(t.State, &t.state) == nil:
-			t.arrived = time.Now().Add(-min(max(t.Waited, 0), time.Minute))
+			t.arrived, t.start = time.Now().Add(-min(max(t.Waited, 0), time.Minute)), c.Consumed()
 			return t, nil
 		case kind != protocol.KeptMessage || cbor.Unmarshal(body, &keep) != nil || c.Consumed() > 2*protocol.MaxKeptBytes:
 			return nil, errBadBookmark
@@ -142,7 +149,8 @@ func (c *carried) begin() {
 		case harmless:
 		}
 	}
-	if t.Sent { // the other router may have gone on to later rounds
+	// An eviction asks every shard, and most of a lost router's sessions were only reading, or beginning a block.
+	if t.Sent && (s.skipping || round.mayLock() || !t.sentNoMore(c.Consumed())) {
 		c.tx.Evict()
 	}
 	switch verdict.Fate {
@@ -180,7 +188,7 @@ const (
 // read reads the round that is about to run, as the other router would have.
 func (c *carried) read(from *resume.State) reading {
 	s, scope := c.s, c.s.Scope()
-	r := reading{inBlock: from.Flags.Has(resume.Explicit), wrote: from.Flags.Has(resume.Used)}
+	r := reading{inBlock: from.Flags.Has(resume.Explicit), wrote: from.Flags.Has(resume.Used), held: from.Flags.Has(resume.Explicit | resume.Used)}
 	if last := s.commands[len(s.commands)-1]; scope.Catalog.Version != from.Catalog || !last.endsTransaction() && last.kind != pgmsg.Flush {
 		r.risk = mayCommit
 	}
@@ -247,14 +255,19 @@ type reading struct {
 	risk risk
 	// commits says that it has a COMMIT.
 	inBlock, wrote, commits bool
+	// held says that a transaction has lasted past a statement, or has ended after a write.
+	held bool
 }
+
+// mayLock is false only of a round that leaves nothing open on any shard, wherever it stops.
+func (r *reading) mayLock() bool { return r.risk != harmless || r.wrote || r.held }
 
 // prepare takes the plan of one that is parsed, described or bound. A shard may then run code, such as a domain's check,
 // whose writes are committed even if the statement never runs.
 func (r *reading) prepare(p *plan.Plan) {
 	var alone reading
 	alone.take(p)
-	r.wrote = r.wrote || alone.wrote || alone.risk == mayCommit
+	r.wrote, r.held = r.wrote || alone.wrote || alone.risk == mayCommit, r.held || r.inBlock
 }
 
 // take takes one's plan, or nil if it may do anything.
@@ -263,7 +276,7 @@ func (r *reading) take(p *plan.Plan) {
 		r.risk = max(r.risk, mayCommit)
 		return
 	}
-	switch p.Kind {
+	switch r.held = r.held || r.inBlock || r.wrote; p.Kind {
 	case plan.Switchover, plan.Vouch, plan.RestartChanges, plan.Backup, plan.RestoreShard, plan.RefreshCollations, plan.Move:
 		r.risk = unrepeatable
 	case plan.Begin:
