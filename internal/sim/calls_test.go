@@ -13,6 +13,8 @@ func (p *peer) answer(call wire.Call) (answer wire.Answer) {
 	switch {
 	case call.Catalog != nil:
 		return wire.Answer{Catalog: w.catalog}
+	case call.Retry != nil: // the model has no queues, and no router waits for this answer
+		return answer
 	case t == nil:
 		return wire.Answer{Unavailable: true}
 	case call.Fence != nil:
