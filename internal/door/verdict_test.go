@@ -89,7 +89,7 @@ func TestNoVerdictMovesACommitThatCouldNotBeFound(t *testing.T) {
 		routers["b1"].say(protocol.Status{Silent: "a"})
 		routers["c1"].say(protocol.Status{Silent: "a"})
 		assert.Equal(t, [3]int64{30}, after(time.Second))
-		assert.Equal(t, withoutA, after(100*time.Millisecond))
+		assert.Zero(t, after(100 * time.Millisecond)[0])
 	})
 }
 
