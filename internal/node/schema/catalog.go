@@ -55,6 +55,16 @@ func CountTables(ctx context.Context, conn *pgconn.PgConn) (version uint64, tabl
 	return version, tables, err
 }
 
+// ReplanIfGrown has a connection drop its plans each time that the tables have doubled. PostgreSQL would keep those of a small catalog until it is analyzed.
+func ReplanIfGrown(ctx context.Context, conn *pgconn.PgConn, tables int) error {
+	const key, few = "tables when planned", 64
+	if planned, _ := conn.CustomData()[key].(int); tables <= max(2*planned, few) {
+		return nil
+	}
+	conn.CustomData()[key] = tables
+	return conn.Exec(ctx, "DISCARD PLANS").Close()
+}
+
 // NamedSince returns the version of the catalog in which a client's role got its name.
 // It takes a client's backend that nobody has used yet.
 func NamedSince(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {

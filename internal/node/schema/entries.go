@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wire"
 )
 
@@ -57,13 +58,13 @@ type Indexing struct {
 
 // ReadIndexing works on a standby too, and on release 0.2.0's data.
 func ReadIndexing(ctx context.Context, conn *pgconn.PgConn) (Indexing, error) {
-	row, err := queryRow(ctx, conn, `SELECT EXISTS (TABLE zoneproof.indexed_columns) OR EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'zoneproof.never_called'::regproc),
-		EXISTS (TABLE zoneproof.deferring_tables)`)
+	rows, err := queryOften(ctx, conn, `SELECT found, found AND EXISTS (TABLE zoneproof.deferring_tables) FROM (
+		SELECT EXISTS (TABLE zoneproof.global_indexes) AND EXISTS (TABLE zoneproof.indexed_columns)
+			OR EXISTS (SELECT FROM pg_trigger WHERE tgfoid = 'zoneproof.never_called'::regproc) OFFSET 0) AS indexed (found)`)
 	if err != nil {
 		return Indexing{}, fmt.Errorf("look for global indexes: %w", err)
 	}
-	exists := string(row[0]) == "t"
-	return Indexing{Exists: exists, Deferred: exists && string(row[1]) == "t"}, nil
+	return Indexing{Exists: string(rows[0][0]) == "t", Deferred: string(rows[0][1]) == "t"}, nil
 }
 
 // array is the text of one.
@@ -74,20 +75,9 @@ func (a *array) addInt(n int64)     { *a = strconv.AppendInt(append(*a, ','), n,
 func (a *array) addHash(h uint64)   { a.add(fmt.Appendf(nil, `"\\x%016x"`, h)) }
 func (a *array) text() string       { return "{" + strings.TrimPrefix(string(*a), ",") + "}" }
 
-// prepareOnce prepares a statement, whose text is its name, unless the connection has it.
-func prepareOnce(ctx context.Context, conn *pgconn.PgConn, sql string) error {
-	if conn.CustomData()[sql] == nil {
-		if _, err := conn.Prepare(ctx, sql, sql, nil); err != nil {
-			return err
-		}
-		conn.CustomData()[sql] = true
-	}
-	return nil
-}
-
 // queryOften is query for a statement that is worth preparing on each connection.
 func queryOften(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
-	if err := prepareOnce(ctx, conn, sql); err != nil {
+	if err := pgsql.PrepareOnce(ctx, conn, sql); err != nil {
 		return nil, err
 	}
 	result := conn.ExecPrepared(ctx, sql, textParams(args), nil, nil).Read()

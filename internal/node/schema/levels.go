@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
@@ -34,7 +35,7 @@ func (k Key) CatchUpAll(ctx context.Context, conn *pgconn.PgConn, to []wire.Leve
 		var batch pgconn.Batch
 		unread := []Part{{Level: wire.NoLevel(level.Sequence)}}
 		for _, call := range []Call{k.catchUp("SELECT zoneproof.settle_level($1, $2, $3, $4, $5, $6)", level), k.ReadParts(unread)} {
-			if err := prepareOnce(ctx, conn, call.SQL); err != nil {
+			if err := pgsql.PrepareOnce(ctx, conn, call.SQL); err != nil {
 				return nil, false, fmt.Errorf("prepare to catch up: %w", err)
 			}
 			batch.ExecPrepared(call.SQL, call.Params, []int16{binaryFormat}, nil)

@@ -32,10 +32,11 @@ const lineageSQL = `
 
 // ReadLineage takes one of the node's own connections.
 func ReadLineage(ctx context.Context, conn *pgconn.PgConn) (l Lineage, _ error) {
-	row, err := queryRow(ctx, conn, lineageSQL)
+	rows, err := queryOften(ctx, conn, lineageSQL)
 	if err != nil {
 		return l, fmt.Errorf("read what recent DDL has changed: %w", err)
 	}
+	row := rows[0]
 	var badVersion, badSince error
 	l.Version, badVersion = strconv.ParseUint(string(row[0]), 10, 64)
 	l.Since, badSince = strconv.ParseUint(string(row[1]), 10, 64)

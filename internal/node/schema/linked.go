@@ -17,7 +17,7 @@ const linkedSQL = `SELECT nspname, relname FROM pg_class c JOIN pg_namespace n O
 
 // LinkedTables returns the marks of the relations whose writes may change what a query of another finds.
 func LinkedTables(ctx context.Context, conn *pgconn.PgConn) (map[uint32]bool, error) {
-	rows, err := query(ctx, conn, linkedSQL)
+	rows, err := queryOften(ctx, conn, linkedSQL)
 	if err != nil {
 		return nil, fmt.Errorf("list the tables that pass writes on: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/owners"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func ListOutbox(ctx context.Context, conn *pgconn.PgConn, from uint64, skip []ow
 		firsts.addHash(skipped.First)
 		lasts.addHash(skipped.Last)
 	}
-	if err := prepareOnce(ctx, conn, sql); err != nil {
+	if err := pgsql.PrepareOnce(ctx, conn, sql); err != nil {
 		return nil, from, err
 	}
 	args := textParams([]string{strconv.FormatUint(from, 10), firsts.text(), lasts.text(), strconv.Itoa(most)})

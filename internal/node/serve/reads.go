@@ -46,8 +46,11 @@ func (js *judges) loadJudge(d *duty.Duty) error {
 		return nil
 	}
 	_, err := withOwn(js.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
-		before, err := schema.ReadVersion(ctx, conn)
+		before, tables, err := schema.CountTables(ctx, conn)
 		if err != nil || before != durable {
+			return struct{}{}, err
+		}
+		if err := schema.ReplanIfGrown(ctx, conn, tables); err != nil {
 			return struct{}{}, err
 		}
 		loaded, err := inert.Load(ctx, conn)
@@ -70,7 +73,7 @@ func (js *judges) loadJudge(d *duty.Duty) error {
 		if err != nil {
 			return struct{}{}, err
 		}
-		after, tables, err := schema.CountTables(ctx, conn)
+		after, err := schema.ReadVersion(ctx, conn)
 		if err == nil && after == durable {
 			current = &judge{loaded, code, indexing, drawing, linked, durable, nil}
 		}

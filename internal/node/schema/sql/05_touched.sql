@@ -156,6 +156,9 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     changed record;
 BEGIN
+    IF NOT zoneproof.has_user_code() THEN
+        RETURN;
+    END IF;
     FOR changed IN
         SELECT lower(replace(relname, '"', '')) AS name, array_agg(lower(replace(attname, '"', '')) || '%type') AS uses
         FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid WHERE c.oid = ANY (relations) AND attnum > 0 AND age(a.xmin) <= 0 GROUP BY 1

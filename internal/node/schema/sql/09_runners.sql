@@ -46,7 +46,8 @@ CREATE OR REPLACE VIEW zoneproof.runners AS
 SELECT oid, proname AS name, proowner AS role,
     prosecdef AND NOT proisstrict AND proparallel = 'u' AND proname = CASE provolatile WHEN 's' THEN 'read_for_' WHEN 'v' THEN 'run_for_' ELSE '' END || proowner
         AND proconfig IS NOT DISTINCT FROM '{"search_path=pg_catalog, pg_temp"}' AND proacl = ARRAY[makeaclitem(10, 10, 'EXECUTE', false)] AS intact
-FROM pg_proc WHERE pronamespace = 'zoneproof'::regnamespace AND (proname ^@ 'read_for_' OR proname ^@ 'run_for_');
+FROM pg_proc WHERE pronamespace = 'zoneproof'::regnamespace AND proname >= 'read_for_' AND proname < 'run_for`' -- for the index
+    AND (proname ^@ 'read_for_' OR proname ^@ 'run_for_');
 
 -- Its caller must have locked zoneproof.ddl.
 CREATE OR REPLACE FUNCTION zoneproof.provide_runners(role oid) RETURNS void

@@ -9,13 +9,17 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/builtin"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/timeword"
 )
 
 //go:embed code.sql
-var codeSQL string
+var codeTemplate string
+
+var codeSQL = strings.ReplaceAll(codeTemplate, "$1", pgsql.Literal(strings.Join(builtin.ExtensionSetters, "|")))
 
 // Code says what the plans of a database's functions may depend on. A backend keeps those
 // plans through any reset, with their literals already read. The zero value knows nothing, and so has every trait.
@@ -50,11 +54,11 @@ func (c Code) Without(traits Trait) Code { return Code{c.lacks | traits} }
 
 // LoadCode reads the functions, on one of the node's own connections.
 func LoadCode(ctx context.Context, conn *pgconn.PgConn) (Code, error) {
-	result := conn.ExecParams(ctx, codeSQL, [][]byte{[]byte(strings.Join(builtin.ExtensionSetters, "|"))}, nil, nil, nil).Read()
-	if result.Err != nil {
-		return Code{}, fmt.Errorf("read what functions depend on: %w", result.Err)
+	rows, err := readOften(ctx, conn, codeSQL, pgtype.TextFormatCode)
+	if err != nil {
+		return Code{}, fmt.Errorf("read what functions depend on: %w", err)
 	}
-	row := result.Rows[0]
+	row := rows[0]
 	var sources []string
 	if err := json.Unmarshal(row[len(row)-1], &sources); err != nil {
 		return Code{}, fmt.Errorf("read the functions' bodies: %w", err)

@@ -7,6 +7,7 @@ import (
 	"regexp"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 //go:embed draws.sql
@@ -24,12 +25,12 @@ type Drawing struct {
 
 // LoadDrawing reads the schema, on one of the node's own connections.
 func LoadDrawing(ctx context.Context, conn *pgconn.PgConn) (Drawing, error) {
-	result := conn.ExecParams(ctx, drawsSQL, nil, nil, nil, nil).Read()
-	if result.Err != nil {
-		return Drawing{}, fmt.Errorf("look for ways to draw from a sequence: %w", result.Err)
+	rows, err := readOften(ctx, conn, drawsSQL, pgtype.TextFormatCode)
+	if err != nil {
+		return Drawing{}, fmt.Errorf("look for ways to draw from a sequence: %w", err)
 	}
 	sources, err := loadSources(ctx, conn)
-	return Drawing{Sequences: string(result.Rows[0][0]) == "t", Unbidden: string(result.Rows[0][1]) == "t", sources: sources}, err
+	return Drawing{Sequences: string(rows[0][0]) == "t", Unbidden: string(rows[0][1]) == "t", sources: sources}, err
 }
 
 // MayDraw is false only of a statement that is sure to take no value from a sequence.

@@ -1,17 +1,7 @@
--- Lists the names that matter to a Judge, and an empty
+-- Lists the names that matter to a Judge, but for those of functions, and an empty
 -- name if a statement could reach a function with effects and not name it. The connection's
 -- search_path is pg_catalog. Objects from 16384 on were made after initdb.
-WITH RECURSIVE functions AS (
-    SELECT p.oid, proname, pronamespace, p.oid >= 16384 AS added,
-        -- These are volatile, but leave nothing that a reset would clear.
-        p.oid < 16384 AND lanname = 'internal' AND proname IN ('gen_random_uuid', 'uuidv4', 'uuidv7', 'clock_timestamp')
-            OR coalesce(probin = '$libdir/uuid-ossp' AND prosrc = 'uuid_generate_v4' OR probin = '$libdir/pgcrypto' AND prosrc = 'pg_random_uuid', false) AS varies,
-        -- Whatever changes a session or takes a transaction id is marked in one of
-        -- the first two ways. Only for compiled code are the marks believed.
-        provolatile = 'v' OR proparallel <> 's' OR (p.oid >= 16384 AND lanname NOT IN ('c', 'internal'))
-            -- A wrapper needs the request's context.
-            OR p.oid IN (SELECT objid FROM pg_depend WHERE objid < 16384 AND refobjid = to_regproc('zoneproof.tells_own')) AS effects
-    FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+WITH RECURSIVE functions AS NOT MATERIALIZED (FUNCTIONS
 ), unnamed (function) AS (
     SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384
     UNION ALL
@@ -39,8 +29,8 @@ WITH RECURSIVE functions AS (
         UNION ALL SELECT conrelid, conbin, false FROM pg_constraint WHERE conrelid <> 0 AND oid >= 16384
         UNION ALL SELECT tgrelid, tgqual, false FROM pg_trigger
         UNION ALL SELECT 0, typdefaultbin, false FROM pg_type WHERE oid >= 16384
-    ) AS expressions (relation, tree, is_default), regexp_matches(tree::text, ':funcid (\d+)', 'g') AS called
-    JOIN functions ON oid = called[1]::oid
+    ) AS expressions (relation, tree, is_default), regexp_matches(tree::text, ':funcid (\d+)', 'g') AS called,
+        LATERAL (SELECT * FROM functions WHERE oid = called[1]::oid OFFSET 0) AS one -- which looks up only these
     WHERE effects AND NOT varies AND pronamespace <> 'zoneproof'::regnamespace
     UNION ALL
     SELECT attrelid, true FROM pg_attribute WHERE attidentity <> ''
@@ -59,8 +49,6 @@ WITH RECURSIVE functions AS (
     UNION
     SELECT written, kind, body FROM hooks JOIN links ON reached = relation
 ), names (kind, name) AS (
-    SELECT CASE WHEN varies THEN 'varies' ELSE 'function' END, proname FROM functions WHERE effects OR added
-    UNION
     SELECT 'relation', relname FROM pg_class
     WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (relkind IN ('v', 'f') OR relrowsecurity)
         OR relkind = 'v' AND starts_with(relname, 'pg_stat') -- which call wrappers
@@ -70,15 +58,13 @@ WITH RECURSIVE functions AS (
     -- These may read text as a time, or tell one.
     SELECT 'clock', typname FROM pg_type WHERE oid >= 16384 AND typtype IN ('d', 'r', 'm')
     UNION
-    SELECT 'clock', proname FROM pg_proc WHERE provolatile = 's' AND proname LIKE ANY ('{pg\\_%,%populate\\_record%,%\\_in,%\\_recv}')
-    UNION
     SELECT 'clock', relname FROM pg_class WHERE relkind = 'v' AND starts_with(relname, 'pg_')
     UNION
     -- An operator may stand for such a function, as hstore's #= does.
     SELECT 'clock operator', oprname FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode
     WHERE o.oid >= 16384 AND (proname ~ 'populate_record' OR p.oid < 16384 AND provolatile = 's')
     UNION
-    SELECT 'unnamed', '' FROM unnamed JOIN functions ON oid = function WHERE effects
+    SELECT 'unnamed', '' FROM unnamed WHERE (SELECT effects FROM functions WHERE oid = function)
 )
 SELECT kind, name::text, places, body FROM (
     SELECT kind, name, 0::bigint, NULL FROM names

@@ -17,7 +17,6 @@ package inert
 
 import (
 	"context"
-	_ "embed"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -25,7 +24,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/memo"
 	"zoneproof/internal/sql/timeword"
@@ -33,9 +31,6 @@ import (
 
 // PostgreSQL cuts a longer identifier short, so it could stand for another.
 const maxWordBytes = 63
-
-//go:embed hazards.sql
-var hazardsSQL string
 
 type hazard uint16
 
@@ -56,7 +51,7 @@ const (
 	ofWrites = whenWritten | triggered | numbered | fillsDefaults
 )
 
-// kinds are those of the rows of hazardsSQL.
+// kinds are those of the rows of readNames.
 var kinds = map[string]hazard{
 	"function": whenCalled, "varies": varies, "relation": anywhere, "unnamed": anywhere, "clock": readsClock,
 	"written": whenWritten, "trigger": triggered, "numbered": numbered, "place": 0,
@@ -90,14 +85,14 @@ type Judge struct {
 
 // Load reads the schema, on one of the node's own connections.
 func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
-	result := conn.ExecParams(ctx, hazardsSQL, nil, nil, nil, []int16{pgtype.BinaryFormatCode}).Read()
-	if result.Err != nil {
-		return nil, fmt.Errorf("list what a read may not name: %w", result.Err)
+	rows, err := readNames(ctx, conn)
+	if err != nil {
+		return nil, fmt.Errorf("list what a read may not name: %w", err)
 	}
 	j := &Judge{words: map[string]meaning{"insert": {hazards: writeKeyword | fillsDefaults}, "default": {hazards: fillsDefaults}}}
 	j.learn("update delete merge into share", meaning{hazards: writeKeyword})
 	j.learn(clockWords, meaning{hazards: readsClock})
-	for _, row := range result.Rows {
+	for _, row := range rows {
 		if string(row[0]) == "clock operator" {
 			j.clockOperators = append(j.clockOperators, string(row[1]))
 			continue

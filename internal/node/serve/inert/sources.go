@@ -21,12 +21,12 @@ const unlisted = 0
 type sources map[string][]uint32
 
 func loadSources(ctx context.Context, conn *pgconn.PgConn) (sources, error) {
-	result := conn.ExecParams(ctx, sourcesSQL, nil, nil, nil, []int16{pgtype.BinaryFormatCode}).Read()
-	if result.Err != nil {
-		return nil, fmt.Errorf("list the tables' sequences: %w", result.Err)
+	rows, err := readOften(ctx, conn, sourcesSQL, pgtype.BinaryFormatCode)
+	if err != nil {
+		return nil, fmt.Errorf("list the tables' sequences: %w", err)
 	}
 	all := sources{}
-	for _, row := range result.Rows {
+	for _, row := range rows {
 		name, word := string(row[0]), ""
 		for start, end := range words(name) { // a statement that names the table has them all, so the longest will do
 			if end-start > len(word) {

@@ -6,7 +6,7 @@ WITH owned (relation, sequence) AS (
 ), sources (relation, sequence) AS (
     TABLE owned
     UNION
-    SELECT adrelid, refobjid FROM pg_attrdef a JOIN pg_depend ON classid = a.tableoid AND objid = a.oid JOIN pg_sequence ON seqrelid = refobjid
+    SELECT adrelid, refobjid FROM pg_attrdef a JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid JOIN pg_sequence ON seqrelid = refobjid
     WHERE refclassid = 'pg_class'::regclass
     UNION
     -- A partition's identity has its parent's sequence.
@@ -16,7 +16,7 @@ WITH owned (relation, sequence) AS (
     SELECT adrelid, 0 FROM pg_attrdef WHERE adbin::text ~ ':funcid 1574 (?![^{}]*:args [(][{]CONST )'
     UNION
     -- A user's function is never tame, but ours are.
-    SELECT adrelid, 0 FROM pg_attrdef a JOIN pg_depend ON classid = a.tableoid AND objid = a.oid JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid)
-    WHERE pronamespace = 'zoneproof'::regnamespace
+    SELECT adrelid, 0 FROM pg_attrdef a JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid JOIN pg_proc p ON p.oid = refobjid
+    WHERE refclassid = 'pg_proc'::regclass AND pronamespace = 'zoneproof'::regnamespace
 )
 SELECT relname::text, sequence FROM sources JOIN pg_class ON oid = relation WHERE relnamespace <> 'zoneproof'::regnamespace

@@ -53,6 +53,9 @@ const revisionSQL = "SELECT pg_catalog.obj_description('zoneproof'::pg_catalog.r
 
 // agree returns a refusal unless a query gives one value on all the transaction's shards.
 func (a agreement) agree(sql string, refusal error) error {
+	if len(a.Tx.Shards()) < 2 {
+		return nil
+	}
 	values, err := a.askEach(sql)
 	if err == nil && len(slices.Compact(values)) > 1 {
 		return refusal
