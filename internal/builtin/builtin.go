@@ -25,6 +25,9 @@ const (
 // counters begins the names of the functions behind the views of statistics.
 const counters = "pg_stat_get_"
 
+// postGISEstimates read a table's statistics or index.
+const postGISEstimates = `st_estimatedextent _postgis_index_extent _postgis_stats _postgis_selectivity _postgis_join_selectivity`
+
 var (
 	transactionIDs = strings.Fields(`pg_current_xact_id pg_current_xact_id_if_assigned txid_current txid_current_if_assigned`)
 
@@ -38,7 +41,7 @@ var (
 			pg_last_xact_replay_timestamp pg_is_wal_replay_paused pg_get_wal_replay_pause_state pg_get_replication_slots
 			pg_control_checkpoint pg_control_recovery pg_available_wal_summaries pg_wal_summary_contents pg_get_wal_summarizer_state
 			pg_lock_status pg_blocking_pids pg_safe_snapshot_blocking_pids pg_isolation_test_session_is_blocked
-			brin_summarize_new_values brin_summarize_range brin_desummarize_range gin_clean_pending_list currtid2 pg_column_toast_chunk_id`,
+			brin_summarize_new_values brin_summarize_range brin_desummarize_range gin_clean_pending_list currtid2 pg_column_toast_chunk_id ` + postGISEstimates,
 		OfShardZero: `pg_postmaster_start_time pg_conf_load_time pg_control_system pg_relation_filenode pg_relation_filepath pg_filenode_relation`,
 	})
 )

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -18,6 +19,8 @@ const (
 	allowedExtensionsName = "zoneproof.allowed_extensions"
 	controlPathName       = "extension_control_path"
 	allowedDir            = runDir + "/allowed"
+	// everyDir trusts all that the machine has. It is on the path only while zoneproof.trust_extensions has put it there.
+	everyDir = allowedDir + "/every"
 	// harmlessExtensions reach no file, server or table by themselves, and their scripts call nothing that a user could have made.
 	harmlessExtensions = "bloom, vector"
 )
@@ -48,14 +51,21 @@ func (i *Instance) allowExtensions() error {
 		return err
 	}
 	folders := strings.Split(strings.ReplaceAll(i.settings[controlPathName], "$system", strings.TrimSpace(system)), ":")[1:]
-	err = errors.Join(os.MkdirAll(i.ws.Path(allowedDir, "extension"), 0o700), i.ws.HandOver(allowedDir), i.ws.HandOver(allowedDir+"/extension"))
-	for _, name := range i.allowedExtensions {
-		for _, folder := range folders {
-			original := filepath.Join(folder, "extension", name+".control")
-			if _, missing := os.Stat(original); missing == nil {
-				err = errors.Join(err, i.ws.WriteFile(allowedDir+"/extension/"+name+".control", fmt.Sprintf(
-					"directory = '%s'\ninclude_if_exists '%s'\ntrusted = true\n", settingQuoter.Replace(filepath.Dir(original)), settingQuoter.Replace(original))))
-				break
+	for _, dir := range []string{allowedDir, allowedDir + "/extension", everyDir, everyDir + "/extension"} {
+		err = errors.Join(err, os.MkdirAll(i.ws.Path(dir), 0o700), i.ws.HandOver(dir))
+	}
+	for _, folder := range slices.Backward(folders) { // the first prevails
+		folder = filepath.Join(folder, "extension")
+		files, _ := os.ReadDir(folder) // PostgreSQL too passes over one that it can't read
+		for _, file := range files {
+			name, isControl := strings.CutSuffix(file.Name(), ".control")
+			if !isControl || strings.Contains(name, "--") {
+				continue
+			}
+			text := fmt.Sprintf("directory = '%s'\ninclude_if_exists '%s'\ntrusted = true\n",
+				settingQuoter.Replace(folder), settingQuoter.Replace(filepath.Join(folder, file.Name())))
+			if err = errors.Join(err, i.ws.WriteFile(everyDir+"/extension/"+file.Name(), text)); slices.Contains(i.allowedExtensions, name) {
+				err = errors.Join(err, i.ws.WriteFile(allowedDir+"/extension/"+file.Name(), text))
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func TestASeatThatLacksAnExtension(t *testing.T) {
 	primary, replicas := c.Primary(0), c.Replicas(0)
 	install(primary)
 	install(replicas[0])
-	c.do(c.Connect(0), `CREATE EXTENSION earthdistance CASCADE; CREATE EXTENSION bloom;
+	c.do(c.Connect(0), `CREATE DOMAIN mine AS int; CREATE EXTENSION earthdistance CASCADE; CREATE EXTENSION bloom;
 		CREATE TABLE seats (n int); CREATE INDEX ON seats USING bloom (n); INSERT INTO seats VALUES (1)`)
 	_, err = c.Connect(0).Exec(t.Context(), "CREATE EXTENSION dblink")
 	require.ErrorContains(t, err, "42501")

@@ -51,6 +51,11 @@ func (s *session) build(ctx context.Context, b *wire.Blueprint) error {
 		if _, err := column(ctx, s.conn, "UPDATE zoneproof.ddl SET repair = $1", []byte(statement)); err != nil {
 			return err
 		}
+		if words := lexer.Tokenize(statement); words.Word(0) == "create" && words.Word(1) == "extension" { // which comes before all users' code
+			if err := s.conn.Exec(ctx, "SELECT zoneproof.trust_extensions()").Close(); err != nil {
+				return err
+			}
+		}
 		if err := s.runAs(ctx, uint32(integer(builder)), run, []byte(statement), nil); err != nil {
 			return err
 		}
