@@ -15,6 +15,10 @@ type Role struct {
 	Consumer bool `json:"consumer,omitempty"`
 	// Barred says that it lacks CONNECT on the database.
 	Barred bool `json:"barred,omitempty"`
+	// Connections is its CONNECTION LIMIT, if it has one.
+	Connections *int `json:"connections,omitempty"`
+	// ValidUntil is when its password expires, in Unix seconds, or zero for never.
+	ValidUntil int64 `json:"valid_until,omitempty"`
 	// LoggedIn is the version by which a router admitted a client as this role.
 	LoggedIn uint64 `json:"-"`
 }

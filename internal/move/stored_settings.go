@@ -17,6 +17,23 @@ const storedSettingsSQL = `
 	FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) WITH ORDINALITY AS listed (given, place), pg_database d
 	WHERE datname = current_database() AND setdatabase IN (0, d.oid) AND rolsuper IS NOT true ORDER BY rolname, setdatabase, place`
 
+// limitsSQL leaves out the owner, whose place the loader takes.
+const limitsSQL = usersRoles + `
+	SELECT format('ALTER ROLE %I CONNECTION LIMIT %s%s;', rolname, rolconnlimit, ' VALID UNTIL ' || quote_literal(rolvaliduntil))
+	FROM roles WHERE rolconnlimit <> -1 OR rolvaliduntil <> 'infinity' ORDER BY rolname`
+
+// limitRoles comes after the rows, for which a load may log in as those roles.
+func (w *dumper) limitRoles(ctx context.Context) error {
+	if w.NoRoles {
+		return nil
+	}
+	statements, err := w.rows(ctx, limitsSQL)
+	for _, sql := range statements {
+		w.write(sql[0])
+	}
+	return err
+}
+
 // listsOfNames are the settings whose items SET takes one by one.
 var listsOfNames = terse.SetOf("search_path temp_tablespaces local_preload_libraries")
 

@@ -15,14 +15,15 @@ import (
 func TestADumpKeepsStoredSettings(t *testing.T) {
 	t.Parallel()
 	url := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady().URL(0)
-	psql(t, url, `CREATE ROLE analyst; CREATE TABLE sales (at timestamptz); INSERT INTO sales VALUES ('2020-02-03 04:05Z');
+	psql(t, url, `CREATE ROLE analyst CONNECTION LIMIT 3 VALID UNTIL '2100-01-01Z'; CREATE TABLE sales (at timestamptz); INSERT INTO sales VALUES ('2020-02-03 04:05Z');
 		ALTER ROLE analyst SET search_path = "it's, odd", '$user'; ALTER ROLE analyst SET work_mem = '2MB';
 		ALTER ROLE analyst IN DATABASE zoneproof SET work_mem = '3MB'; ALTER ROLE CURRENT_USER SET DateStyle = German, YMD;
 		ALTER DATABASE zoneproof SET TimeZone = 'Asia/Tokyo'; ALTER DATABASE zoneproof SET default_transaction_isolation = serializable;
 		ALTER DATABASE zoneproof SET default_transaction_read_only = on`)
-	const listing = "SELECT setrole::regrole::text, setdatabase = 0, setconfig FROM pg_db_role_setting WHERE setrole <> 10 ORDER BY 1, 2"
+	const listing = "SELECT setrole::regrole::text, setdatabase = 0, setconfig FROM pg_db_role_setting WHERE setrole <> 10 ORDER BY 1, 2;" +
+		"SELECT rolconnlimit, extract(epoch FROM rolvaliduntil) FROM pg_roles WHERE rolname = 'analyst'"
 	stored := psql(t, url, listing)
-	require.Len(t, sortedLines(stored), 4)
+	require.Len(t, sortedLines(stored), 5)
 	var script strings.Builder
 	require.NoError(t, move.Dump{URL: url, Progress: io.Discard}.Run(t.Context(), &script))
 	require.Contains(t, run(t, "", "pg_dump", "--create", "--schema-only", url), `ALTER DATABASE zoneproof SET "TimeZone" TO 'Asia/Tokyo';`)

@@ -51,7 +51,7 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.insist(wake + "PERFORM pg_notify('jobs', new.k::text); RETURN NULL; END $$")
 	u.reconnect(0)
 	u.insist("SET ROLE clerk; RESET ROLE")
-	u.requireRefused("LISTEN jobs", storeSetting)
+	u.requireRefused("LISTEN jobs", storeSetting, "ALTER ROLE clerk VALID UNTIL '2100-01-01'")
 
 	t.Log("upgraded")
 	u.restart("b", current)

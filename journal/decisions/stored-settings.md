@@ -18,10 +18,10 @@ Routers read the table with the catalog, and treat its values as those of a star
 - **A name with a dot** is refused. PostgreSQL lets an ordinary role store or reset one only in a backend that has loaded its library, so shards could disagree.
 - **Listings.** `pg_roles` and `pg_shadow` read our table too. A catalog can't be replaced, so routers write a function in the place of `pg_db_role_setting`.
   That was first a view, which `pg_dump` forbids itself to read.
+- **`CONNECTION LIMIT` and `VALID UNTIL`** are moved out of `pg_authid` likewise. PostgreSQL would count a node's backends against the first. It would ignore
+  the second, but moving it too means that no router of 0.3.1 can store one.
 
 ## What remains
 
 Release 0.3.1 applies none, so none can be stored while a process of it is seen. But a later rollback is not refused, and the changelog says what to do first.
 Marking the roles as barred for that release would fail safely, but would shut every client out in the middle of a rollback.
-
-`CONNECTION LIMIT` would need a count across routers, and `VALID UNTIL` is enforced by no router of 0.3.1. Both stay refused.

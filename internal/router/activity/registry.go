@@ -26,6 +26,8 @@ const (
 
 // survey asks for a router's sessions. With Gaps, a row with no PID says that another process of it has more.
 type survey struct {
+	// Role, if given, spares the sessions of others.
+	Role string `json:",omitempty"`
 	Viewer
 	Gaps bool
 	// Passed says that another process of the same router has passed it on.
@@ -68,7 +70,9 @@ func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
 		}
 		for _, found := range r.sessions.Range {
 			if s, ok := found.(*Session); ok {
-				rows = append(rows, s.row(current().NameOf(s.Login), asked.Viewer))
+				if role := current().NameOf(s.Login); asked.Role == "" || asked.Role == role {
+					rows = append(rows, s.row(role, asked.Viewer))
+				}
 			}
 		}
 		return rows
@@ -137,6 +141,18 @@ func List(ctx context.Context, routers question.Routers, viewer Viewer) (rows []
 		}
 	}
 	return rows, silent
+}
+
+// Count returns how many sessions a role has on the routers that answer in time.
+func Count(ctx context.Context, routers question.Routers, role string) (count int) {
+	ctx, cancel := context.WithTimeout(ctx, question.Patience)
+	defer cancel()
+	for _, answer := range listing.AskAll(ctx, routers, survey{Role: role}) {
+		if answer != nil {
+			count += len(slices.DeleteFunc(*answer, func(row Row) bool { return row.Role != role }))
+		}
+	}
+	return count
 }
 
 // Signal cancels a session's statement, or ends the session, if the viewer may. Unless that is

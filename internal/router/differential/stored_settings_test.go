@@ -1,6 +1,18 @@
 package differential
 
-import "testing"
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/pgsql"
+)
 
 func TestStoredSettings(t *testing.T) {
 	t.Parallel()
@@ -80,4 +92,42 @@ func TestStoredSettings(t *testing.T) {
 	logIn("reader", "").each(probes...)
 	owner.each("DROP ROLE reader", "CREATE ROLE guest LOGIN PASSWORD 'secret'")
 	compare()
+}
+
+func TestLimitsOfARole(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 2, FrontDoor: true}).Steady()
+	owner := connect(t, c.URL(0))
+	owner.must(`CREATE ROLE reports LOGIN PASSWORD 'secret' CONNECTION LIMIT 2; CREATE ROLE guest LOGIN PASSWORD 'secret' VALID UNTIL '2100-01-01';
+		CREATE TABLE sales (k int); SELECT zoneproof.shard_table('sales', 'k'); GRANT ALL ON sales TO PUBLIC`)
+	awaitLogin := func(router int, role, code string) {
+		t.Helper()
+		require.EventuallyWithT(t, func(tried *assert.CollectT) {
+			conn, err := pgconn.Connect(t.Context(), loggedInAs(t, c.URL(router), role))
+			if assert.Equal(tried, code, pgsql.State(err)); err == nil {
+				t.Cleanup(func() { _ = conn.Close(context.Background()) })
+			}
+		}, time.Minute, 50*time.Millisecond)
+	}
+	awaitLogin(1, "reports", "")
+	reports, guest := connect(t, loggedInAs(t, c.URL(0), "reports")), connect(t, loggedInAs(t, c.URL(0), "guest"))
+	awaitLogin(0, "reports", "53300")
+	awaitLogin(1, "reports", "53300")
+	_, err := pgconn.Connect(t.Context(), loggedInAs(t, c.FrontDoorURL(), "reports"))
+	require.ErrorContains(t, err, "too many connections for role")
+
+	owner.must("ALTER ROLE reports CONNECTION LIMIT 0; ALTER ROLE guest VALID UNTIL '2001-01-01'; ALTER ROLE reports SET work_mem = 999")
+	awaitLogin(1, "guest", "28P01")
+	for _, open := range []client{reports, guest} { // whose backends are new, and know of no limit
+		open.must("INSERT INTO sales SELECT generate_series(1, 9)")
+	}
+	const listing = "SELECT rolconnlimit, concat(rolvaliduntil::date) FROM pg_roles WHERE rolname IN ('guest', 'reports') ORDER BY rolname"
+	require.Equal(t, [][]string{{"-1", "2001-01-01"}, {"0", ""}}, owner.must(listing))
+	owner.refused("DO 'BEGIN ALTER ROLE reports CONNECTION LIMIT -1; END'", "DO $$ BEGIN EXECUTE 'ALTER ROLE reports CONNECTION LIMIT ' || -1; END $$",
+		"DO 'BEGIN CREATE ROLE other CONNECTION LIMIT 1; END'", "ALTER ROLE guest VALID UNTIL 'tomorrow'")
+
+	owner.must("ALTER ROLE reports CONNECTION LIMIT -1; ALTER ROLE guest VALID UNTIL 'infinity'")
+	require.Equal(t, [][]string{{"-1", "infinity"}, {"-1", ""}}, owner.must(listing))
+	awaitLogin(1, "guest", "")
+	awaitLogin(1, "reports", "")
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
@@ -90,7 +91,8 @@ func (a *authenticator) authenticate(c *Client, user string, roles []catalog.Rol
 	if err := c.challenge(&pgproto3.AuthenticationSASLContinue{Data: []byte(answer)}, &final); err != nil {
 		return catalog.Role{}, err
 	}
-	if answer, err = conversation.Step(string(final.Data)); err != nil || !conversation.Valid() || role.Name == "" {
+	expired := role.ValidUntil != 0 && time.Now().Unix() >= role.ValidUntil
+	if answer, err = conversation.Step(string(final.Data)); err != nil || !conversation.Valid() || role.Name == "" || expired {
 		return catalog.Role{}, fatal("28P01", `password authentication failed for user "`+user+`"`, "")
 	}
 	c.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(answer)})

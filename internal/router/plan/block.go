@@ -18,7 +18,7 @@ const theBlock = "the DO block"
 
 // notInBlocks has what a shard would keep no trace of, and CREATE FUNCTION, since the
 // block could go on to call a function that no router has read.
-var notInBlocks = terse.SetOf(`AlterRoleStmt CreateFunctionStmt DropOwnedStmt ReassignOwnedStmt TruncateStmt`)
+var notInBlocks = terse.SetOf(`CreateFunctionStmt DropOwnedStmt ReassignOwnedStmt TruncateStmt`)
 
 // planDo plans a block as DDL if it has some, and otherwise reads only the system catalogs.
 func planDo(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
@@ -65,7 +65,7 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 		}
 	case *pg.ListenStmt, *pg.UnlistenStmt, *pg.NotifyStmt: // they would act on the backend
 		a.Refuse(errNotify)
-	case *pg.AlterRoleSetStmt, *pg.AlterDatabaseSetStmt:
+	case *pg.AlterRoleStmt, *pg.AlterRoleSetStmt, *pg.AlterDatabaseSetStmt:
 		a.Add(effect.Irregular)
 		a.Refuse(errStoringInCode)
 	case *pg.ConstraintsSetStmt:

@@ -1,18 +1,21 @@
 package plan
 
 import (
+	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/sqlerr"
+	"zoneproof/internal/sql/timeword"
 )
 
 // storedSettings is the catalog in which PostgreSQL would keep what ALTER ROLE SET and ALTER DATABASE SET store.
 const storedSettings = "pg_db_role_setting"
 
-var errStoringInCode = sqlerr.Unsupported("ALTER ROLE SET or ALTER DATABASE SET in a function or a DO block", "Send it as a statement of its own.")
+var errStoringInCode = sqlerr.Unsupported("ALTER ROLE or ALTER DATABASE SET in a function or a DO block", "Send it as a statement of its own.")
 
 // SettingsChange is what such a statement does.
 type SettingsChange uint8
@@ -30,7 +33,7 @@ func (p *Plan) ChangesStoredSettings() SettingsChange { return p.placement.setti
 func planStoredSetting(stmt proto.Message) (*Plan, error) {
 	alter, ok := stmt.(interface{ GetSetstmt() *pg.VariableSetStmt })
 	if !ok {
-		return nil, nil
+		return planRoleLimits(stmt)
 	}
 	set, err := planSet(alter.GetSetstmt())
 	p := ddlPlan()
@@ -46,6 +49,35 @@ func planStoredSetting(stmt proto.Message) (*Plan, error) {
 	default:
 		return nil, sqlerr.Unsupported("storing a transaction's mode", "Store default_transaction_isolation or its like.")
 	}
+	return p, nil
+}
+
+// planRoleLimits is for a statement that has CONNECTION LIMIT or VALID UNTIL, which are stored as settings are.
+func planRoleLimits(stmt proto.Message) (*Plan, error) {
+	var options []*pg.Node
+	switch role := stmt.(type) {
+	case *pg.CreateRoleStmt:
+		options = role.GetOptions()
+	case *pg.AlterRoleStmt:
+		options = role.GetOptions()
+	}
+	var change SettingsChange
+	for _, option := range options {
+		name, value := option.GetDefElem().GetDefname(), option.GetDefElem().GetArg()
+		switch until := value.GetString_().GetSval(); {
+		case name == "validUntil" && timeword.InCode(pgsql.Literal(until)):
+			return nil, ErrTimeWord
+		case name == "validUntil" && until != "infinity", name == "connectionlimit" && value.GetInteger().GetIval() != -1:
+			change = StoresSetting
+		case name == "validUntil", name == "connectionlimit":
+			change = cmp.Or(change, RemovesSettings)
+		}
+	}
+	if change == 0 {
+		return nil, nil
+	}
+	p := ddlPlan()
+	p.placement.settingsChange = change
 	return p, nil
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/execute"
 	"zoneproof/internal/router/execute/executor"
@@ -134,12 +135,21 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s.exec, s.overlaps, s.co, s.settings = exec, execute.Overlaps(exec), co, &s.Config
 	s.carry(client, co, exec)
 	s.listHot(client, co, exec)
-	s.serve(txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.Lane != nil && client.Lane.TakesOver()})
+	login := txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.Lane != nil && client.Lane.TakesOver()}
+	s.serve(login, srv.checkLimit(ctx, client.Role, login))
 }
 
-func (s *session) serve(login txn.Login) {
+// checkLimit counts the session itself. So, as in PostgreSQL, two that race for a role's last place may both be refused.
+func (srv *Server) checkLimit(ctx context.Context, role catalog.Role, login txn.Login) error {
+	if role.Connections == nil || login.AdminOnly || login.TakenOver || activity.Count(ctx, srv.fleet, role.Name) <= *role.Connections {
+		return nil
+	}
+	return pgmsg.NewError("53300", "too many connections for role %q", role.Name)
+}
+
+func (s *session) serve(login txn.Login, refusal error) {
 	defer s.disarm()
-	if !s.greet(login) {
+	if !s.greet(login, refusal) {
 		return
 	}
 	for s.serveRounds() {
@@ -148,10 +158,13 @@ func (s *session) serve(login txn.Login) {
 }
 
 // greet applies the client's startup settings, and ends the start of the connection.
-func (s *session) greet(login txn.Login) bool {
+func (s *session) greet(login txn.Login, refusal error) bool {
 	s.takeRound()
 	defer s.dropRound()
-	taken, err := false, s.co.Start(login)
+	taken, err := false, refusal
+	if err == nil {
+		err = s.co.Start(login)
+	}
 	if err == nil {
 		taken, err = s.carried.greet()
 	}

@@ -111,7 +111,7 @@ func TestRounds(t *testing.T) {
 			}
 			backend := &fakeBackend{State: txn.NewState(t.Context(), txntest.NewView(1), catalog.Role{}, nil), failures: c.failures}
 			s := &session{State: backend.State, client: client, planner: plan.New(1 << 20), exec: backend, co: backend, settings: backend}
-			s.serve(txn.Login{})
+			s.serve(txn.Login{}, nil)
 			require.Equal(t, c.ran, strings.Join(backend.log, ", "))
 			require.Equal(t, "Z:I "+c.output, txntest.Brief(client.Written))
 		})

@@ -47,7 +47,7 @@ func (s *State) storedSettings() (stored []wire.Setting) {
 // firstStoringSettings is the first revision of the shards' SQL that stores any.
 const firstStoringSettings = 6
 
-var errCannotStoreSettings = pgmsg.Unsupported("ALTER ROLE SET and ALTER DATABASE SET are not supported until every router and node has been upgraded", "Finish the upgrade.")
+var errCannotStoreSettings = pgmsg.Unsupported("storing a setting or a role's limit is not supported until every router and node has been upgraded", "Finish the upgrade.")
 
 // MayStoreSettings fails beside release 0.3.1, whose nodes leave them out of the catalog, and whose routers apply none.
 func (s *State) MayStoreSettings() error {

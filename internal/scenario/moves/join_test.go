@@ -47,6 +47,7 @@ func TestAShardJoins(t *testing.T) {
 	s.exec(venues)
 	s.exec("%s", script)
 	s.exec("ALTER ROLE CURRENT_USER SET work_mem = '5MB'; ALTER DATABASE zoneproof SET temp_buffers = '9MB'")
+	s.exec("CREATE ROLE passing CONNECTION LIMIT 3 VALID UNTIL '2100-01-01'")
 	s.finish(s.start("isolate('orders', %s, 1, %s)", s.keysOn(0)[0], patient))
 
 	t.Log("a shard that is only listed concerns no client")

@@ -210,9 +210,10 @@ BEGIN
                 'name', rolname, 'verifier', rolpassword, 'password_since', (SELECT since FROM zoneproof.logins WHERE role = oid),
                 'operator', zoneproof.acts_as(oid, 'zoneproof_operator'),
                 'consumer', zoneproof.acts_as(oid, 'zoneproof_consumer'),
-                'barred', NOT has_database_privilege(oid, current_database(), 'CONNECT')
+                'barred', NOT has_database_privilege(oid, current_database(), 'CONNECT'),
+                'connections', connections, 'valid_until', CASE WHEN valid_until IS NOT NULL THEN greatest(1, ceil(extract(epoch FROM valid_until)))::bigint END
             ) ORDER BY rolname)
-            FROM pg_authid
+            FROM pg_authid LEFT JOIN zoneproof.role_limits ON role = oid
             WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$')));
 END $$;
 

@@ -69,17 +69,16 @@ END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.note_added_columns FROM PUBLIC;
 
--- Routers authenticate clients and nodes pool backends, so PostgreSQL could not
--- honour these.
+-- Routers authenticate clients and nodes pool backends, so PostgreSQL could not honour these. See 10_stored_settings.sql.
 CREATE OR REPLACE VIEW zoneproof.role_violations (message, hint) AS
 SELECT 'ALTER ROLE SET and ALTER DATABASE SET are not supported here', 'Send each as a statement of its own.'
 FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
 UNION ALL
-SELECT 'CONNECTION LIMIT is not supported', 'Limit the application''s pool instead.'
+SELECT 'CONNECTION LIMIT is not supported here', 'Give it to a role, in a statement of its own.'
 WHERE EXISTS (SELECT FROM pg_authid WHERE rolconnlimit <> -1)
     OR EXISTS (SELECT FROM pg_database WHERE datconnlimit <> -1)
 UNION ALL
-SELECT 'VALID UNTIL is not supported', 'Use ALTER ROLE NOLOGIN when the time comes.'
+SELECT 'VALID UNTIL is not supported here', 'Give it in a statement of its own.'
 FROM pg_authid WHERE rolvaliduntil <> 'infinity'
 UNION ALL
 SELECT format('the password of %I must be stored as SCRAM-SHA-256', rolname), 'RESET password_encryption.'

@@ -156,8 +156,8 @@ BEGIN
     IF findings -> 'commands' ?| '{NOTIFYSTMT,LISTENSTMT,UNLISTENSTMT}' THEN
         PERFORM zoneproof.refuse('LISTEN, UNLISTEN and NOTIFY in a function or a DO block are not supported', 'Call pg_notify. Send the others as statements of their own.');
     END IF;
-    IF findings -> 'commands' ?| '{ALTERROLESETSTMT,ALTERDATABASESETSTMT}' THEN -- a RESET would find nothing, and leave no trace
-        PERFORM zoneproof.refuse('ALTER ROLE SET and ALTER DATABASE SET in a function or a DO block are not supported', 'Send each as a statement of its own.');
+    IF findings -> 'commands' ?| '{ALTERROLESTMT,ALTERROLESETSTMT,ALTERDATABASESETSTMT}' THEN -- a RESET would find nothing, and leave no trace
+        PERFORM zoneproof.refuse('ALTER ROLE and ALTER DATABASE SET in a function or a DO block are not supported', 'Send each as a statement of its own.');
     END IF;
     PERFORM zoneproof.refuse('pg_db_role_setting in dynamic SQL is not supported', 'Read it in a statement of its own.') FROM zoneproof.dynamic_uses(findings)
     HAVING bool_or(relid = 'pg_db_role_setting'::regclass) AND NOT bool_or(relid = 'zoneproof.stored_settings'::regclass) AND EXISTS (TABLE zoneproof.stored_settings);

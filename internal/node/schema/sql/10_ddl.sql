@@ -56,6 +56,7 @@ BEGIN
     IF roles_now IS DISTINCT FROM latest.roles THEN
         PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
         DELETE FROM zoneproof.stored_settings WHERE role <> 0 AND role NOT IN (SELECT oid FROM pg_authid);
+        DELETE FROM zoneproof.role_limits WHERE role NOT IN (SELECT oid FROM pg_authid);
         PERFORM zoneproof.record_role_names(latest.version), zoneproof.relist('', '{""}');
     END IF;
     IF zoneproof.has_touched('pg_proc') THEN

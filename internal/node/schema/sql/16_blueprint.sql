@@ -39,7 +39,9 @@ BEGIN
             CASE setdatabase WHEN 0 THEN '0' ELSE 'oid' END, setrole::regrole, setconfig), '')
         FROM pg_db_role_setting WHERE setrole <> CURRENT_USER::regrole),
         (SELECT string_agg(format('INSERT INTO zoneproof.stored_settings VALUES (%L::regrole, %L, %L);', role::regrole, in_database, config), '')
-        FROM zoneproof.stored_settings));
+        FROM zoneproof.stored_settings),
+        (SELECT string_agg(format('INSERT INTO zoneproof.role_limits VALUES (%L::regrole, %L, %L);', role::regrole, connections, valid_until), '')
+        FROM zoneproof.role_limits));
 END $$;
 
 -- The previous release calls this in its place. After a rollback, that founds the new shard with its own revision, so the script first migrates it.

@@ -6,7 +6,7 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// storeSettings runs an ALTER ROLE SET or an ALTER DATABASE SET, for which the shards must first put the stored settings in PostgreSQL's catalog.
+// storeSettings runs a statement for which the shards must first put the stored settings and limits in PostgreSQL's catalogs.
 func (s Runner) storeSettings(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if p.ChangesStoredSettings() == plan.StoresSetting {
 		if err := s.MayStoreSettings(); err != nil {
