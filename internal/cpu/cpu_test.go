@@ -19,6 +19,21 @@ func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 	require.Equal(t, 1, fit.next(0))
 }
 
+func TestAProcessThatKeepsWaitingForItsDiskGetsThreadsForThat(t *testing.T) {
+	var fit diskFit
+	lasts := func(share float64, samples int) (threads int) {
+		for range samples {
+			threads = fit.next(share)
+		}
+		return threads
+	}
+	require.Zero(t, lasts(0.5, 1), "one burst")
+	require.Zero(t, lasts(diskShare/2, 100))
+	require.Equal(t, diskThreads, lasts(0.5, 3))
+	require.Equal(t, diskThreads, lasts(0, diskSamples-1))
+	require.Zero(t, lasts(0, diskSamples))
+}
+
 func TestAThiefCountsAsAHypervisorWould(t *testing.T) {
 	half := Usage{Cores: 4, Busy: 3, Own: 0.5}.besideThief(0.5)
 	require.Equal(t, Usage{Cores: 4, Busy: 2, Own: 0.5, Stolen: 1}, half)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/node/ledger"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
@@ -282,12 +283,14 @@ func (p *Pins) lockFile(pins []*pin) (early []*pin) {
 	p.miss(err)
 	within, _ := slices.BinarySearchFunc(pins, size, func(held *pin, size int64) int { return cmp.Compare(held.offset()+relfile.PageBytes-1, size) })
 	for some := range slices.Chunk(pins[:within], pagesAtOnce) {
+		began := time.Now()
 		for run := range runs(some) {
 			_ = unix.Fadvise(file, run[0].offset(), int64(len(run))*relfile.PageBytes, unix.FADV_WILLNEED) // a fault reads what this doesn't
 		}
 		for run := range runs(some) {
 			early = append(early, p.lock(file, run)...)
 		}
+		cpu.NoteDiskWait(began)
 	}
 	return append(early, pins[within:]...)
 }
@@ -400,8 +403,10 @@ func (p *Pins) thinFile(ctx context.Context, pins []*pin, page relfile.Page) {
 		if _, err := file.ReadAt(page[:lsnBytes], offset); err != nil || page.LSN() < changed {
 			continue
 		}
+		began := time.Now()
 		if _, err := disk.ReadAt(page, offset); err == nil && page.LSN() >= changed {
 			p.release(held, changed)
 		}
+		cpu.NoteDiskWait(began)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/link"
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
@@ -64,6 +65,7 @@ func (b *buffer) page(index int) relfile.Page {
 
 // fill returns how many whole pages a piece has. A missing file has none.
 func (b *buffer) fill(dir datadir.Dir, at piece) (pages int, _ error) {
+	defer cpu.NoteDiskWait(time.Now())
 	file, err := os.Open(dir.Path(at.Path))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil

@@ -9,9 +9,11 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
 )
@@ -62,11 +64,13 @@ func Read(ctx context.Context, runs []Run, locate func(Run) (path string, offset
 		if ctx.Err() != nil {
 			return
 		}
+		began := time.Now()
 		path, offset := locate(run)
 		if file, err := os.Open(path); err == nil {
 			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
 			read, _ := file.ReadAt(buffer[:run.Pages*relfile.PageBytes], offset)
 			_ = file.Close()
+			cpu.NoteDiskWait(began)
 			pause(read)
 		}
 	}

@@ -1,0 +1,40 @@
+package cpu
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A goroutine keeps its thread through a run of short waits for a disk, and the runtime then looks at the network only every 10 ms.
+// Those waits take no CPU, so FitThreads must be told of them (journal/decisions/cold-shard.md).
+const (
+	// A process that waits for more than diskShare of its time gets diskThreads more, since several chores may wait at once.
+	diskShare, diskThreads = 0.04, 2
+	// diskSmoothing keeps a small shard's bursts, which find their pages cached, under that share.
+	diskSmoothing = float64(5 * time.Second / fitInterval)
+	// diskSamples outlasts the pauses of those chores.
+	diskSamples = int(30 * time.Second / fitInterval)
+)
+
+var diskWaits atomic.Int64
+
+// NoteDiskWait follows a brief piece of work that may have read a disk.
+func NoteDiskWait(began time.Time) { diskWaits.Add(int64(time.Since(began))) }
+
+type diskFit struct {
+	share float64
+	// kept is for how many more samples the threads are.
+	kept int
+}
+
+// next takes the share of the time that was spent in such work, and returns how many threads to add.
+func (f *diskFit) next(share float64) int {
+	if f.share += (share - f.share) / diskSmoothing; f.share > diskShare {
+		f.kept = diskSamples
+	}
+	if f.kept == 0 {
+		return 0
+	}
+	f.kept--
+	return diskThreads
+}
