@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -94,7 +95,7 @@ var (
 	copying = drill{"COPY of 10,000 rows", fewClients / 2, func(ctx context.Context, c *client) error {
 		var rows bytes.Buffer
 		for key := range copiedRows {
-			fmt.Fprintf(&rows, "%d\t%d\t%s\n", -key, c.fresh(), itemText(key, 0))
+			fmt.Fprintf(&rows, "%d\t%d\t%s\n", -1-key, c.fresh(), itemText(key, 0))
 		}
 		tag, err := c.CopyFrom(ctx, &rows, "COPY items (key, id, body) FROM STDIN")
 		return compare(&pgconn.Result{CommandTag: tag, Err: err}, fmt.Sprint("COPY ", copiedRows))
@@ -119,23 +120,27 @@ func (c *client) prepared(ctx context.Context, sql string, params [][]byte) *pgc
 	return c.ExecPrepared(ctx, name, params, inBinary, inBinary)
 }
 
-// large writes rows that don't compress, reads them, and reads many small ones at once.
+// largeText doesn't compress. It is always the same, since by its first kilobyte PostgreSQL may try to, which doubles the cost.
+var largeText = sync.OnceValue(func() string {
+	noise := make([]byte, base64.StdEncoding.DecodedLen(largeRowBytes))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
+	return base64.StdEncoding.EncodeToString(noise)
+})
+
+var largeWrites = drill{"write a 1 MB row", fewClients, func(ctx context.Context, c *client) error {
+	params := append(int8s(c.fresh()), []byte(largeText()))
+	return compare(c.prepared(ctx, "INSERT INTO items (key, id, body) VALUES (0, $1, $2)", params).Read(), "INSERT 0 1")
+}}
+
+// large writes large rows, reads them, and reads many small ones at once.
 func (t *trial) large(ctx context.Context) error {
 	if err := t.stockItems(ctx, 1, largeResultRows); err != nil {
 		return err
 	}
-	// The text is always the same. By its first kilobyte PostgreSQL may try to compress all of it, which doubles the cost.
-	noise := make([]byte, base64.StdEncoding.DecodedLen(largeRowBytes))
-	_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
-	body := base64.StdEncoding.EncodeToString(noise)
-	return t.drills(ctx,
-		drill{"write a 1 MB row", fewClients, func(ctx context.Context, c *client) error {
-			params := append(int8s(c.fresh()), []byte(body))
-			return compare(c.prepared(ctx, "INSERT INTO items (key, id, body) VALUES (0, $1, $2)", params).Read(), "INSERT 0 1")
-		}},
+	return t.drills(ctx, largeWrites,
 		drill{"read a 1 MB row", fewClients, func(ctx context.Context, c *client) error {
 			first := int64(c.index) << 32
-			return compare(c.prepared(ctx, "SELECT body FROM items WHERE key = 0 AND id = $1", int8s(first)).Read(), "SELECT 1", body)
+			return compare(c.prepared(ctx, "SELECT body FROM items WHERE key = 0 AND id = $1", int8s(first)).Read(), "SELECT 1", largeText())
 		}},
 		drill{"read 100,000 rows", fewClients, readMany})
 }
