@@ -15,9 +15,16 @@ import (
 )
 
 // agreement compares the shards that have just run some DDL.
-type agreement struct{ *executor.Env }
+type agreement struct {
+	*executor.Env
+	// ahead has the answers that askAhead has got, until askEach takes them.
+	ahead map[string][]string
+}
 
 func (a agreement) check(ddl *plan.Plan, sql string) error {
+	if err := a.askAhead(sql); err != nil {
+		return err
+	}
 	return a.checkWith(func() error {
 		return cmp.Or(a.compareBranches(ddl), a.compareStoredTimes(sql), a.compareBounds(sql), a.compareAddedColumns(sql),
 			a.compareStoredObjects(), a.compareCopies(ddl), a.compareRebuilt(sql))
@@ -65,6 +72,10 @@ func (a agreement) agree(sql string, refusal error) error {
 
 // askEach returns the value of a query on each of the transaction's shards.
 func (a agreement) askEach(sql string) ([]string, error) {
+	if values, asked := a.ahead[sql]; asked {
+		delete(a.ahead, sql)
+		return values, nil
+	}
 	taken, err := a.Co.AskEach(sql)
 	values := make([]string, len(taken))
 	for i, answers := range taken {

@@ -366,7 +366,7 @@ func (x *indexing) announce() {
 	sp.Divert(new(pgmsg.Answers))
 	err := sp.Run() // as a transaction's first DDL, which locks shard 0 before the others
 	s.Tx.Define(at.Catalog.Version)
-	s.Co.Settle(err == nil && agreement{s.Env}.checkOwn() == nil)
+	s.Co.Settle(err == nil && agreement{Env: s.Env}.checkOwn() == nil)
 }
 
 func (x *indexing) relation() string {

@@ -89,7 +89,7 @@ func (s Runner) spread(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 func (s Runner) conclude(p *plan.Plan, at *txn.Place, sql string, goesOn bool) error {
 	s.Tx.Define(at.Catalog.Version)
 	s.Changed()
-	if err := (agreement{s.Env}).check(p, sql); err != nil || !goesOn {
+	if err := (agreement{Env: s.Env}).check(p, sql); err != nil || !goesOn {
 		return err
 	}
 	return s.Co.Defined()

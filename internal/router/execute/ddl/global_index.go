@@ -72,7 +72,7 @@ func (s Runner) startIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) (wire
 	if id, err := s.registerIndex(p, at, first); err != nil || id == 0 {
 		return 0, err
 	}
-	if err := (agreement{s.Env}).checkOwn(); err != nil {
+	if err := (agreement{Env: s.Env}).checkOwn(); err != nil {
 		return 0, err
 	}
 	return s.registerIndex(p, at, steps) // it may have another id by now

@@ -65,8 +65,10 @@ func compareNumbers(shards [][]numbered) (n numbering) {
 	return n
 }
 
+const numberingSQL = "SELECT zoneproof.numbering()"
+
 func (a agreement) readNumbering() (numbering, error) {
-	documents, err := a.askEach("SELECT zoneproof.numbering()")
+	documents, err := a.askEach(numberingSQL)
 	shards := make([][]numbered, len(documents))
 	for i := 0; i < len(shards) && err == nil; i++ {
 		err = json.Unmarshal([]byte(documents[i]), &shards[i])
