@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A retry is taken to begin within retryTime of the failure.
-	retryTime = 100 * time.Millisecond
+	// A retry is taken to begin within retryTime after the failure, which the node may hear of a little late.
+	retryTime, retryLead = 100 * time.Millisecond, 10 * time.Millisecond
 	// It can't be told from strangers who begin alike, so the first few all get the place.
 	retryTakers = 3
 	// A retry may then wait in its router for a primary.
@@ -44,7 +44,8 @@ func (r *retries) birth(now time.Time, st *stream) time.Time {
 		return born
 	}
 	i := slices.IndexFunc(*r, func(one retry) bool {
-		return one.opening == st.Opening && one.takers < retryTakers && born.Sub(one.failed).Abs() <= retryTime && one.born.Before(born)
+		after := born.Sub(one.failed)
+		return one.opening == st.Opening && one.takers < retryTakers && -retryLead <= after && after <= retryTime
 	})
 	if i < 0 {
 		return born

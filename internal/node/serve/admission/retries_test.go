@@ -18,8 +18,8 @@ func TestAnExpectedRetryGoesBeforeTheBacklog(t *testing.T) {
 		st.decide = func(err error) { order = append(order, name); decide(err) }
 	}
 	w.retries.expect(w.now, 7, time.Second)
-	begin("began too early", 7, 2*retryTime)
-	begin("backlog", 8, 50*ms)
+	begin("began too early", 7, 2*retryLead)
+	begin("backlog", 8, ms)
 	for range retryTakers {
 		begin("retry", 7, 0)
 	}
