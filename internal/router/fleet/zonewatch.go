@@ -25,6 +25,7 @@ type ZoneWatch struct {
 	silent  atomic.Pointer[topology.Zone]
 	changed chan struct{}
 	counts  atomic.Pointer[ZoneCounts]
+	rush    rush
 
 	// These belong to run.
 	witness zoneloss.Witness
@@ -70,7 +71,7 @@ func (z *ZoneWatch) run(ctx context.Context) {
 	for chans.Sleep(ctx, surveyInterval) {
 		for slept, used := time.Now(), z.inUse(); used && chans.Sleep(ctx, zoneloss.Tick); slept = time.Now() {
 			z.tick(time.Since(slept) - zoneloss.Tick)
-			used = z.silent.Load() != nil || z.inUse()
+			used = z.silent.Load() != nil || z.rush.over.Load() != nil || z.inUse()
 		}
 	}
 }
@@ -100,6 +101,7 @@ func (z *ZoneWatch) tick(late time.Duration) {
 	} else if zone, silent := z.witness.Silent(); silent {
 		z.report(zone)
 	}
+	z.rush.tick(z.fleet.joined(), z.silent.Load() != nil)
 	if counts := (ZoneCounts{Reports: z.reports, FalseAlarms: z.witness.FalseAlarms, Earned: z.witness.Earned()}); counts != z.Counts() {
 		z.counts.Store(new(counts))
 	}

@@ -26,6 +26,7 @@ type Cluster interface {
 	Orphaned() bool
 	Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error)
 	ExpectRetry(shard int, retry *wire.Retry)
+	GiveWay(ctx context.Context, beforeWait func()) (waited bool)
 	// Replica returns nil if none will do.
 	Replica(shard int, t *fleet.Ticket) Stream
 	AddEntries(ctx context.Context, shard int, entries []wire.Entry, t fleet.Ticket) error

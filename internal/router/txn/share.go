@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/share"
 	"zoneproof/internal/wire"
 )
@@ -54,6 +55,19 @@ func (x *exchange) visit() (err error) {
 	return err
 }
 
+// giveWay may hold a replica read while a lost zone's backlog drains. It spares a session that also writes, since
+// held reads would fill its pool. It also spares a transaction that is under way, and one that might time out.
+func (x *exchange) giveWay() {
+	co, p := x.co, x.part
+	if !p.replica || co.writes || co.Tx.part(p.shard) != p || co.Tx.joins(p) {
+		return
+	}
+	short := func(limit time.Duration) bool { return limit > 0 && limit < 4*fleet.LongestRush }
+	if limits := co.Settings().Timeouts; !short(limits.Statement) && !short(limits.Transaction) && co.fleet.GiveWay(x.ctx, co.Out.FlushIfDue) {
+		x.started = time.Now()
+	}
+}
+
 func (x *exchange) has(flag wire.StepFlags) bool {
 	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.Flags&flag != 0 })
 }
@@ -61,6 +75,7 @@ func (x *exchange) has(flag wire.StepFlags) bool {
 // noteWait takes a request's last reply. Its whole wait for the shard ends here.
 func (x *exchange) noteWait(reply *wire.Reply) {
 	now := time.Now()
+	x.co.writes = x.co.writes || reply.Wrote
 	x.co.heard.note(x.part.shard, now)
 	x.co.HearTime(reply, x.started, now)
 	x.part.visit.Waited += now.Sub(x.started)
@@ -74,5 +89,7 @@ type origin struct {
 	host        netip.Addr
 	application string
 	pooled      share.Connection
-	seniority   seniority
+	// writes says that it has ever done so.
+	writes    bool
+	seniority seniority
 }
