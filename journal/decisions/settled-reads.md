@@ -60,6 +60,53 @@ On 64 shards with a zone down, the longest checkouts were on shards whose surviv
 Long leases were not asked for, since the quickest heartbeats still showed a near replica. With one replica left, a primary now goes by its slowest probe of the last 2 s. The proof of grants doesn't depend on why one is asked for.
 The price is that a handover to that replica may wait up to 300 ms. No other failover can happen then, short of the third seat's return.
 
+## What a sale asks of the gate
+
+One primary counted its waiters for 4 s, at 1,200 requests a second. This was before tokens were spared.
+
+| | Count | Now waits for |
+|---|---|---|
+| Commits | 838 | A round. It is a checkout's only one |
+| Reads of settled rows | 1,546 | A probe |
+| Reads of rows whose commit is at the gate | 79 | That commit's round |
+| Other reads | 4 | A round |
+| Taken seats and their rollbacks | 68 | A probe for both |
+| Tokens' positions | 692 | A probe |
+| Deliveries of entries, and levels | 51 | A round |
+
+## Figures
+
+The builds differ only by this entry's changes and [the outbox's writer](node-profile.md). They ran alternately on a quiet 32-core AMD EPYC virtual machine, with four clusters at a time on one disk. Times are medians, in ms.
+
+| | Before | After |
+|---|---|---|
+| **Four shards through a door, 3,600 a second:** a primary's read | 14.4; 12.3; 12.0 | 9.4; 8.3; 8.2 |
+| Its p99 | 48; 39; 36 | 31; 27; 24 |
+| A checkout | 30.5; 25.7; 25.5 | 28.8; 25.5; 24.4 |
+| Nodes' machines, µs a request | 1,065; 1,013; 1,025 | 1,072; 961; 945 |
+| **Two shards on three full cores, a zone down, 192 clients:** requests a second | 8,145; 8,722; 8,167 | 8,689; 8,640; 8,789 |
+| A primary's read | 24.8; 23.6; 23.8 | 17.8; 17.8; 17.7 |
+| A checkout | 45.2; 43.5; 44.8 | 55.5; 58.5; 54.2 |
+| **4,220 a second on each of two shards, a zone down:** µs a request | 429; 413; 414 | 413; 412; 404 |
+| A primary's read | 33.0; 29.5; 24.3 | 28.9; 45.6; 20.6 |
+| A checkout | 65.9; 58.8; 44.3 | 71.5; 102.4; 51.1 |
+| **Only primaries' reads, 384 clients:** µs a request | 35; 34; 34 | 32; 31; 29 |
+
+So a primary's read is a third quicker, and nodes' CPU is the same or a little less. **A checkout is no quicker.** In a closed loop, the time that reads no longer wait is spent in checkouts.
+At 4,220 a second, the routers, the client and the proxy shared three cores, which were probably the limit, and probes pass through that proxy.
+
+With an unused asynchronous index, an idle shard's three nodes took 37, 39 and 30 ms a second, against 59, 58 and 64. Those ran side by side on a busy machine. The lone replica's lease has not been timed.
+
+## What was wrong at first
+
+- **That reads leaving the gate would save CPU.** The first build cost 9% more at 1,200 a second. The crowd at the gate fell below eight, so it no longer gathered, and each commit and each read of a key just written had a round to itself.
+  A round costs about 1.1 ms of CPU on three seats, and a probe of both replicas 0.2. Joining the commit's round, probing one replica and sparing tokens won that back.
+- **A shard that only answered reads would have rested,** since a rest counted only rounds. It now counts tickets too.
+
+## Limits
+
+A read of an unsharded table has no key, so it waits for a round as before. So does every read while a statement that is not tame runs in a transaction of its own, as a long `VACUUM` does.
+
 **Tests.** `TestAReadOvertakesNoCommitThatItShows` stops the walsenders, so that probes pass and WAL does not, and then loses the commit in a failover. `TestAFencedPrimaryAnswersNoReadOfSettledRows` reads from a primary that has been replaced.
 Each failed when the check that it guards was removed. The older tests of fencing did not, since their writers unsettle the row.
 `TestOnlyAReadOfSettledRowsNeedsNoRound`, `TestAConfirmationNeedsAProbeFromAfterItsTicket` and those of `commits/settled_test.go` cover the cases.
