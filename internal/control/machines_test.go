@@ -37,7 +37,9 @@ func listMachine(s *controltest.Site, zone topology.Zone, number, room int, flag
 	name := s.Machine(zone, number)
 	s.Operator(addingMachine(s, name, s.Folder(name), zone, room, flags...)...)
 	s.Reopen()
-	s.List(s.Await("it is listed", func(status *api.Status) bool { return status.Topology.Machine(name) != nil }).Topology)
+	s.List(s.Await("it is listed", func(status *api.Status) bool { // an instance that has just taken over may lack the last version
+		return status.Topology.Machine(name) != nil && slices.Equal(status.Topology.Controls, s.Client.Controls)
+	}).Topology)
 	return name
 }
 
