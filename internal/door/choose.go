@@ -44,18 +44,21 @@ func (d *Door) rank(t *trunk) rank {
 		return slow
 	case status.Fitness == protocol.Full:
 		return full
-	case t.Zone == d.Zone && !status.Busy:
+	case t.Zone == d.Zone && !t.pressed():
 		return near
 	}
 	return ready
 }
 
-// choose returns the best link but for some, and among equals the one with the fewest sessions. It is nil if there is none.
+// pressed says that its router has no CPU to spare, or seems not to get it.
+func (t *trunk) pressed() bool { return t.status.Load().Busy || t.weight() > 2*unevenBurden }
+
+// choose returns the best link but for some, and among equals the one with the least burden. It is nil if there is none.
 func (d *Door) choose(except ...*trunk) (best *trunk) {
 	all := *d.trunks.Load()
 	for i, first := 0, rand.N(max(len(all), 1)); i < len(all); i++ {
 		t := all[(first+i)%len(all)]
-		if !slices.Contains(except, t) && (best == nil || cmp.Or(cmp.Compare(d.rank(t), d.rank(best)), cmp.Compare(t.load.Load(), best.load.Load())) < 0) {
+		if !slices.Contains(except, t) && (best == nil || cmp.Or(cmp.Compare(d.rank(t), d.rank(best)), cmp.Compare(t.burden(), best.burden())) < 0) {
 			best = t
 		}
 	}
@@ -63,7 +66,7 @@ func (d *Door) choose(except ...*trunk) (best *trunk) {
 }
 
 // surplusOf is how many of a link's sessions should move to the best. Between equals they move only to one that has returned,
-// or from one of the door's own zone that stays busy. They go back to that only long after, or they would swing to and fro.
+// for drag, or from one of the door's own zone that stays busy. They go back to that only long after, or they would swing to and fro.
 func (d *Door) surplusOf(t, best *trunk) int64 {
 	load, fit := t.load.Load(), time.Since(best.watched.unfit)
 	switch own, other := d.rank(t), d.rank(best); {
@@ -74,7 +77,9 @@ func (d *Door) surplusOf(t, best *trunk) int64 {
 	case own > other && time.Since(best.watched.busy) > shareTime:
 		return 1 + load/gradualShare
 	case own == other && (best.watched.returned && fit < shareTime || t.Zone == d.Zone && time.Since(t.watched.idle) > settleTime):
-		return min(1+load/gradualShare, (load-best.load.Load())/2)
+		return min(1+load/gradualShare, t.excessOver(best))
+	case own == other:
+		return t.surplusByDrag(best)
 	}
 	return 0
 }

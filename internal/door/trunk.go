@@ -27,6 +27,8 @@ type trunk struct {
 	// silent, faded and slow are the watch's verdicts, and surplus is how many sessions should leave when that costs nothing.
 	silent, faded, slow atomic.Bool
 	surplus             atomic.Int64
+	// drag is nil unless it has one.
+	drag atomic.Pointer[float64]
 	// load counts its sessions, and awaited those that wait for an answer.
 	load, awaited atomic.Int64
 	watched       watched

@@ -40,7 +40,7 @@ var processStart = time.Now()
 // watch measures silence in checks made rather than in time passed, so that a
 // pause of this process is not held against the peer.
 type watch struct {
-	roundTrip atomic.Int64
+	roundTrip, meanRoundTrip atomic.Int64
 	// answered is when the last answered ping was sent, since processStart.
 	answered atomic.Int64
 
@@ -190,7 +190,9 @@ func (c *Conn) answer(frame Frame) error {
 	if frame.Kind == kindPing {
 		c.Send(kindPong, sent)
 	} else if sent != unmeasured {
-		c.watch.roundTrip.Store(int64(min(max(time.Since(processStart)-sent, 0), maxRoundTrip)))
+		took := min(max(time.Since(processStart)-sent, 0), maxRoundTrip)
+		c.watch.roundTrip.Store(int64(took))
+		c.watch.meanRoundTrip.Add(int64(min(took, longestSample)-c.MeanRoundTrip()) / meanSamples)
 		c.watch.answered.Store(int64(sent))
 	}
 	return nil
