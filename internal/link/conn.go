@@ -117,10 +117,15 @@ func open(raw net.Conn, beforeWrite func()) *Conn {
 	c.pen <- new(bytes.Buffer)
 	c.Limit(MaxFrameBytes, maxQueuedBytes)
 	c.reader = bufio.NewReaderSize(countingReader{c}, readBytes)
-	c.linger = time.AfterFunc(time.Hour, c.flush)
-	c.linger.Stop()
+	c.linger, c.watch.timer = stoppedTimer(c.flush), stoppedTimer(c.check)
 	go c.write(beforeWrite)
 	return c
+}
+
+func stoppedTimer(run func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, run)
+	timer.Stop()
+	return timer
 }
 
 // Send queues a message and never blocks. Messages arrive in order, or the

@@ -48,6 +48,7 @@ type watch struct {
 	watchers int
 	owed     bool // Verify has yet to hear from the peer
 	checking bool
+	timer    *time.Timer // of the next check
 	seen     uint64
 	silence  time.Duration
 	// deafness is the time for which this end has not listened, as while it takes in a large message.
@@ -86,14 +87,18 @@ func (c *Conn) startChecking() {
 
 func (c *Conn) checkLater() {
 	c.watch.due = time.Now().Add(checkInterval)
-	time.AfterFunc(checkInterval, c.check)
+	c.watch.timer.Reset(checkInterval)
 }
 
 // Unwatch undoes one Watch.
 func (c *Conn) Unwatch() {
-	c.watch.mu.Lock()
-	defer c.watch.mu.Unlock()
-	c.watch.watchers--
+	w := &c.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// The next check would only end the checking, and on a quiet link it would wake the process once more for each request.
+	if w.watchers--; w.watchers == 0 && c.Received() != w.seen && c.RoundTrip() <= slowRoundTrip && w.timer.Stop() {
+		w.checking, w.owed = false, false
+	}
 }
 
 // check writes its own pings. In a process that is short of CPU, a timer gets a core long before the writer, or the reader that

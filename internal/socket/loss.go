@@ -34,29 +34,35 @@ func WrapLink(conn net.Conn) *Conn {
 type timers struct {
 	mu     sync.Mutex
 	looked time.Time
+	// writes counts those since.
+	writes int
 	// suspected says that a packet seemed lost at the last look. The peer may yet say that it has it twice.
 	suspected, short bool
 }
 
-// lookInterval is longer than a round trip between zones.
-const lookInterval = 50 * time.Millisecond
+const (
+	// lookInterval is longer than a round trip between zones.
+	lookInterval = 50 * time.Millisecond
+	// A look is a system call, so with no suspicion it also waits for lookWrites. Even a bad network loses far fewer than one in so many.
+	lookWrites = 8
+)
 
 // fitTimers comes before each write.
 func (c *Conn) fitTimers() {
-	if c.timers != nil && c.timers.shorten(time.Now(), c.Packets) {
+	if c.timers != nil && c.timers.shorten(time.Now, c.Packets) {
 		_ = c.raw.Control(func(fd uintptr) { ResendSoon(int(fd)) }) // the write reports a closed one
 	}
 }
 
 // shorten says yes at most once.
-func (t *timers) shorten(now time.Time, packets func() (sent, lost uint32)) bool {
+func (t *timers) shorten(now func() time.Time, packets func() (sent, lost uint32)) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.short || now.Sub(t.looked) < lookInterval {
+	if t.writes++; t.short || !t.suspected && t.writes < lookWrites || now().Sub(t.looked) < lookInterval {
 		return false
 	}
 	_, lost := packets()
-	t.looked, t.suspected, t.short = now, lost > 0, t.suspected && lost > 0
+	t.looked, t.writes, t.suspected, t.short = now(), 0, lost > 0, t.suspected && lost > 0
 	return t.short
 }
 
