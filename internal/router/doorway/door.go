@@ -35,7 +35,8 @@ type door struct {
 	// trust follows each login.
 	trust func()
 	// reserved counts the output that lanes are about to queue.
-	reserved atomic.Int64
+	reserved  atomic.Int64
+	lingering protocol.Lingering
 
 	mu    sync.Mutex
 	lanes map[protocol.LaneID]*Lane

@@ -39,10 +39,11 @@ type Lane struct {
 	// wanted says that the door has asked for the session back.
 	wanted atomic.Bool
 
-	// bookmarked and positioned belong to the session, like catalog, under which its ticket was last found good or ended.
-	bookmarked, positioned time.Time
-	catalog                *catalog.Catalog
-	ticketEnded            bool
+	// These belong to the session. Asked is when it last read input, unless it has answered that.
+	asked, bookmarked, positioned time.Time
+	// catalog is that under which its ticket was last found good or ended.
+	catalog     *catalog.Catalog
+	ticketEnded bool
 
 	mu     sync.Mutex
 	unread bytes.Buffer
@@ -117,7 +118,7 @@ func (l *Lane) Read(into []byte) (int, error) {
 	if l.unread.Len() == 0 && l.unread.Cap() > protocol.CreditBytes {
 		l.unread = bytes.Buffer{}
 	}
-	l.read += uint64(n)
+	l.read, l.asked = l.read+uint64(n), time.Now()
 	if l.read-l.credited >= protocol.CreditBytes {
 		l.credited = l.read
 		l.door.conn.Send(protocol.KindOutput, &protocol.Output{Lane: l.open.Lane, Read: l.read})
@@ -150,12 +151,21 @@ func (l *Lane) Send(output []byte, bookmark protocol.Bookmark, more bool) error 
 	}
 	l.bookmarked, l.positioned, l.cost = time.Now(), *l.door.positioned.Load(), bookmark.Cost
 	l.sent, l.bookmarks, l.credited = l.sent+uint64(len(output)), l.bookmarks+1, l.read
-	var patience time.Duration
-	if more {
-		patience = pipelinePatience
-	}
-	l.door.conn.SendWithin(patience, protocol.KindOutput, &protocol.Output{Lane: l.open.Lane, Read: l.read, Bytes: output, Bookmark: bookmark})
+	l.door.conn.SendWithin(l.patience(len(output) > 0, more), protocol.KindOutput, &protocol.Output{Lane: l.open.Lane, Read: l.read, Bytes: output, Bookmark: bookmark})
 	return nil
+}
+
+// patience is how long the last bookmark may wait to share a packet.
+func (l *Lane) patience(answers, more bool) time.Duration {
+	switch {
+	case more:
+		return pipelinePatience
+	case !answers || l.asked.IsZero():
+		return 0
+	}
+	l.door.lingering.Took(l.bookmarked.Sub(l.asked))
+	l.asked = time.Time{}
+	return l.door.lingering.Patience(l.bookmarked, l.cost)
 }
 
 // reserve gives up mu until the link has room for some output.

@@ -9,9 +9,13 @@ import (
 // fullPacket is enough reads to make a packet's cost a small part of each one's.
 const fullPacket = 12
 
+// Reads that come more than longestGap apart would wait far longer than a packet takes to send.
+const longestGap = 2 * time.Millisecond
+
 // lingering decides how long the reads on one link wait to share a packet.
 type lingering struct {
 	crowd batch.Crowd
+	pace  batch.Pace
 	// underWay counts the reads that have no answer yet.
 	underWay int
 	// missing is how many more would send the packet before it is due.
@@ -22,6 +26,9 @@ type lingering struct {
 // wait takes a read. Another message may take it along sooner.
 func (l *lingering) wait(now time.Time) time.Duration {
 	l.underWay++
+	if l.pace.Gap(now) > longestGap {
+		return 0
+	}
 	l.crowd.See(l.underWay)
 	if l.missing <= 0 || now.After(l.due) {
 		l.crowd.Few, l.crowd.Full = batch.FewReads, fullPacket

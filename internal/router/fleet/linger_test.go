@@ -31,6 +31,8 @@ func TestReadsLingerOnlyWhileThatFillsAPacket(t *testing.T) {
 	const ms = time.Millisecond
 	_, longest := packets(10*ms, ms)
 	require.Zero(t, longest, "a sparse link")
+	_, longest = packets(5*ms, 40*ms)
+	require.Zero(t, longest, "a sparse link to a slow node")
 	count, longest := packets(ms, 4*ms)
 	require.Less(t, count, 600, "reads that overlap share packets")
 	require.LessOrEqual(t, longest, 12*ms)
