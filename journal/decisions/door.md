@@ -95,7 +95,7 @@ About 6,100 were routers [refusing a slow shard's or key's requests](../../docs/
 **Cost.** Four saturated cores served 7,050 requests a second directly, and 5,260 to 5,850 with the door on them too. The door took 72 to 84 µs of CPU for each, and routers about as much as before.
 
 **Lingering.** A request that holds no lock waits 0.5 ms to share a packet, while over 16 are unanswered on its link. On loopback that gained nothing: 5,370 and 5,260 a second with it, and 5,850 and 5,410 without,
-while PostgreSQL's own CPU for a request drifted as much. It stays for networks that limit packets, where it let the prototype serve 1.5 times as much.
+while PostgreSQL's own CPU for a request drifted as much. On a network that limits packets it let the prototype serve 1.5 times as much. [Another rule](door-packets.md#lingering) has since replaced it.
 
 **Faults.** `dev chaos --door` passed 46 faults of zones, routers, the door and its links. `dev audit` found no violation in 19,600 requests through a door under such faults.
 Fifty-two groups of the differential tests passed through a door that was changed to move each session after every transaction. One of them first found the last row below. The rest did not run.
@@ -135,6 +135,39 @@ The far zone's primary once [never gave way](slow-seats.md#a-far-zone-beside-ful
 The last row is one run each, and its difference was not traced. The frozen runs had no error at all: a lone write's inquiry waits for each shard's new primary, and gives 08007 only at rule 13's limit.
 
 A busy router's extra time has only simulated tests, since neither build took one for silent in these runs. A router that is clearly slower than the others still steps aside, and its sessions then move between transactions.
+
+## Evictions on many shards
+
+A session that moves with a request unanswered had every shard end what it might have left there. When a zone freezes, a pool's connections all come to rest on its routers, nearly all
+with a read or a `BEGIN`. With the pools of [256 shards](fleet-time.md) that would be some 20,000 sessions, and five million fences, just when routers are fullest.
+
+The door now says how much input the other router may have had. If that is one round, outside a block, that neither writes nor locks, no shard is asked. No commit's fate rests on an eviction.
+
+One router took 464 sessions from a frozen one, on [the rig of stand-ins](door-packets.md#the-rig) for 256 shards. It served about 6,000 requests in the next 2 s either way.
+
+| | Fences sent | Its CPU in those 2 s, ms |
+|---|---|---|
+| Before | 116,020; 115,777; 116,558 | 1,105; 1,204; 1,239 |
+| After | 2,569; 2,312; 1,795 | 922; 1,091; 998 |
+
+## A router that answers late
+
+On 64 shards, routers whose hosts withheld 40 to 65% kept their whole share of sessions, since a door leaves only one that is three times as slow and 20 ms more. Each hop through them lengthens the hold on a hot row.
+
+| Option | Judgement |
+|---|---|
+| A lower limit for leaving | A router with no sessions answers quickly again, and gets them back. With a zone down the rest may have no room. |
+| Routers report their stolen time | Not every slow machine shows any, and 0.3.1 would not report it. |
+| Weigh sessions by the link's mean round trip | Chosen (`drag.go`). The share shrinks smoothly, and grows as the other routers fill. |
+
+One of six routers was stopped for 5 to 20 ms at a time, 55% of the time in all. Two shards sold 2,000 a second, with 4 ms between zones. It never counted as slow.
+
+| | Its sessions, of 512: after 3 s | After 9 s | Median request, ms | Slowest 1% |
+|---|---|---|---|---|
+| Before | 85; 86; 85 | The same | 9.1; 9.1; 9.1 | 38; 41; 43 |
+| After | 27; 18; 32 | 15; 12; 25 | 8.7; 8.3; 9.9 | 40; 30; 36 |
+
+So the sessions leave, but that rig shows little gain from it: no row there was hot enough to queue. Many doors that shift at once have not been tried.
 
 ## Wrong guesses
 

@@ -99,7 +99,7 @@ So the top rate has not measurably moved, nor have the stalls. An ORM's checkout
 ## What stops the rest
 
 - **The door** costs 16 shards 10 to 18%, not a third: 2,638, 2,644 and 2,292 requests a second, against 2,992, 2,944 and 2,782 straight to 30 routers, on 8 busy cores. Its own CPU is 3%. The rest is in nodes and PostgreSQL,
-  whose cost rises with no more work to do. Why is not known.
+  whose cost rises with no more work to do. [Half of their cost doesn't grow with the rate](door-packets.md#what-the-door-costs-16-shards).
 - **Rounds.** With 16 shards, nodes and their own backends take half of the CPU, and nearly every read of a primary has a round to itself. Probing one replica in place of two, and not asking PostgreSQL while no transaction has ended, might each save 3%.
 - **The peer's backends are still not tuned,** and no ratio to it was taken, for want of a PgBouncer that pools prepared statements. `--style orm` is ready for that comparison.
 - **A write of 1 MB** is 2 MB of JSON in three change logs. Decoding, copying and storing that takes over a third of our processes' time.
