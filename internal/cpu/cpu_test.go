@@ -69,3 +69,13 @@ intr 1 10
 `, &allowed)
 	require.Equal(t, []float64{5, 9, 2, 2}, []float64{idle, total, stolen, cores})
 }
+
+func TestBulkWALKeepsItsThreadsThroughAPause(t *testing.T) {
+	var fit bulkFit
+	require.Zero(t, fit.next(bulkRate))
+	require.Equal(t, bulkThreads, fit.next(2*bulkRate))
+	for range bulkSamples - 1 {
+		require.Equal(t, bulkThreads, fit.next(0))
+	}
+	require.Zero(t, fit.next(0))
+}

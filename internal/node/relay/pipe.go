@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
@@ -183,6 +184,7 @@ func (t *tracker) take(m message, each func(wal.LSN)) (last wal.LSN, err error) 
 	if !m.isCopy(copyWAL, dataAt) {
 		return 0, nil
 	}
+	cpu.NoteWAL(len(m))
 	start := wal.LSN(m.uint64At(startAt))
 	if t.scanner == nil {
 		if t.scanner, err = wal.NewScanner(start); err != nil {
