@@ -95,6 +95,10 @@ The builds differ only by this entry's changes and [the outbox's writer](node-pr
 So a primary's read is a third quicker, and nodes' CPU is the same or a little less. **A checkout is no quicker.** In a closed loop, the time that reads no longer wait is spent in checkouts.
 At 4,220 a second, the routers, the client and the proxy shared three cores, which were probably the limit, and probes pass through that proxy.
 
+**It brings more refusals in overload.** That closed loop had 261, 346 and no 40001s, against none. Three more runs on another machine had 1,789, 10 and 4, against none in one. Those were all a router's refusals of a shard that
+[fills a pool](../../docs/queues.md), and were retried. Probably the clients that used to wait at the gate now queue for the busier shard's writes, which then hold half the pool. That is not proved, and the routers' thresholds are unchanged.
+At 4,220 a second there were 5, 7,918 and 4, against 171, 22 and none, whose messages were not kept.
+
 With an unused asynchronous index, an idle shard's three nodes took 37, 39 and 30 ms a second, against 59, 58 and 64. Those ran side by side on a busy machine. The lone replica's lease has not been timed.
 
 ## What was wrong at first
