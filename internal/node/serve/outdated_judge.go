@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"zoneproof/internal/node/duty"
 )
 
@@ -50,16 +52,25 @@ func (js *judges) keepJudge(latest *judge, rest *judgeRest) {
 
 // announceDDL follows DDL that has committed on this shard alone.
 func (js *judges) announceDDL(d *duty.Duty) {
-	if js.server.catalogs.pollVersion(d.Postgres, d) != nil {
+	var polling errgroup.Group
+	polling.Go(func() error { return js.server.catalogs.pollVersion(d.Postgres, d) })
+	if js.isQuick() {
+		_ = js.loadJudgeDuring(d, polling.Wait) // as in awaitJudge
+	}
+	if polling.Wait() != nil {
 		js.server.kick()
 	}
-	js.awaitJudge(d)
 }
 
 // awaitJudge comes before DDL is acknowledged, and after its locks are freed. On a small
 // schema, what its client sends next can then take the quick paths.
 func (js *judges) awaitJudge(d *duty.Duty) {
-	if old := js.current.Load(); old == nil || old.rest.until.IsZero() {
+	if js.isQuick() {
 		_ = js.loadJudge(d) // upkeep tries again
 	}
+}
+
+func (js *judges) isQuick() bool {
+	old := js.current.Load()
+	return old == nil || old.rest.until.IsZero()
 }

@@ -38,49 +38,65 @@ type judges struct {
 
 // loadJudge brings the judge up to the durable catalog. Until then, reads take
 // the path of all other requests.
-func (js *judges) loadJudge(d *duty.Duty) error {
+func (js *judges) loadJudge(d *duty.Duty) error { return js.loadJudgeDuring(d, nil) }
+
+// loadJudgeDuring may begin on a catalog that is still to pass the gate, if it is given what waits for that.
+func (js *judges) loadJudgeDuring(d *duty.Duty, awaitDurable func() error) error {
 	js.loading.Lock()
 	defer js.loading.Unlock()
 	durable, current := js.server.version.Load(), js.current.Load()
-	if endOf(d) == nil || durable == 0 || current != nil && (current.catalog == durable || current.rest.lasts(time.Now())) {
+	wanted := func(version uint64) bool {
+		return (version == durable || awaitDurable != nil) && (current == nil || current.catalog != version)
+	}
+	if endOf(d) == nil || durable == 0 || awaitDurable == nil && !wanted(durable) || current != nil && current.rest.lasts(time.Now()) {
 		return nil
 	}
-	_, err := withOwn(js.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
-		before, tables, err := schema.CountTables(ctx, conn)
-		if err != nil || before != durable {
-			return struct{}{}, err
-		}
-		if err := schema.ReplanIfGrown(ctx, conn, tables); err != nil {
-			return struct{}{}, err
-		}
-		loaded, err := inert.Load(ctx, conn)
-		if err != nil {
-			return struct{}{}, err
-		}
-		code, err := inert.LoadCode(ctx, conn)
-		if err != nil {
-			return struct{}{}, err
-		}
-		indexing, err := schema.ReadIndexing(ctx, conn)
-		if err != nil {
-			return struct{}{}, err
-		}
-		drawing, err := inert.LoadDrawing(ctx, conn)
-		if err != nil {
-			return struct{}{}, err
-		}
-		linked, err := schema.LinkedTables(ctx, conn)
-		if err != nil {
-			return struct{}{}, err
-		}
-		after, err := schema.ReadVersion(ctx, conn)
-		if err == nil && after == durable {
-			current = &judge{loaded, code, indexing, drawing, linked, durable, nil}
-		}
-		js.keepJudge(current, restAfterLoad(tables, time.Now()))
-		return struct{}{}, err
-	})
-	return err
+	read, err := withOwn(js.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*judge, error) { return readJudge(ctx, conn, wanted) })
+	if err == nil && awaitDurable != nil {
+		err = awaitDurable()
+		durable = js.server.version.Load()
+	}
+	if err != nil || read == nil {
+		return err
+	}
+	if read.catalog == durable {
+		current = read
+	}
+	js.keepJudge(current, read.rest)
+	return nil
+}
+
+// readJudge returns nil unless PostgreSQL has a version that is wanted. The judge has none if DDL has overtaken the reading.
+func readJudge(ctx context.Context, conn *pgconn.PgConn, wanted func(version uint64) bool) (*judge, error) {
+	before, tables, err := schema.CountTables(ctx, conn)
+	if err != nil || !wanted(before) {
+		return nil, err
+	}
+	if err := schema.ReplanIfGrown(ctx, conn, tables); err != nil {
+		return nil, err
+	}
+	read := new(judge)
+	if read.Judge, err = inert.Load(ctx, conn); err != nil {
+		return nil, err
+	}
+	if read.code, err = inert.LoadCode(ctx, conn); err != nil {
+		return nil, err
+	}
+	if read.indexing, err = schema.ReadIndexing(ctx, conn); err != nil {
+		return nil, err
+	}
+	if read.drawing, err = inert.LoadDrawing(ctx, conn); err != nil {
+		return nil, err
+	}
+	if read.linked, err = schema.LinkedTables(ctx, conn); err != nil {
+		return nil, err
+	}
+	after, err := schema.ReadVersion(ctx, conn)
+	if after == before {
+		read.catalog = before
+	}
+	read.rest = restAfterLoad(tables, time.Now())
+	return read, err
 }
 
 // isInert reports whether a stream's first request is a whole transaction of inert reads.
