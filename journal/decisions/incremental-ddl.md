@@ -68,3 +68,28 @@ Once a database has a function, all DDL replaces every backend, and gains only t
 
 - A plain statement can add no name with effects, so the node could amend its last reading, and make the next one after the acknowledgement.
 - `TRUNCATE` could leave the catalog's version alone. But the read cache's map of files, dumps and the change stream's definitions all go by that version.
+
+## A quicker reading
+
+**Problem.** A primary's log of one `CREATE TABLE` in a warm backend showed 19 ms of statement and checks, 12 of the router's questions, 5 of commit, and 32 of the node's reading.
+Of the reading, 8 went to planning, 11 to listing the same 1,400 names of functions, and 5 to a bad plan over the empty table of global indexes.
+
+| Change | Gain on one shard |
+|---|---|
+| The node's connections prepare their queries, and keep the functions' names until a digest of `pg_proc` changes. A lone shard is not asked for its revision | About 22 ms, in single runs |
+| The usual questions go in one query, and a lone shard with no global index gets none | One round of the gate, and three on several shards. Not timed alone |
+| The reading runs while the commit passes the gate | 0 to 7 ms, in three alternating runs. A commit across shards doesn't gain it |
+
+Medians in ms, in alternating runs with zones 1 ms apart. The first two columns had 8 cores of a busy machine, and the others shared 16 at a calmer time:
+
+| One shard | Before | First two changes | The same, later | All three |
+|---|---|---|---|---|
+| `CREATE TABLE` | 83, 84, 108 | 52, 51, 50 | 42, 43, 47 | 35, 42, 44 |
+| `ADD COLUMN` | 75, 79, 98 | 46, 45, 44 | 35, 39, 40 | 30, 36, 37 |
+| `CREATE INDEX` | 76, 84, 81 | 51, 47, 46 | 35, 36, 42 | 33, 36, 35 |
+| `TRUNCATE` | 75, 79, 77 | 61, 46, 45 | 35, 38, 41 | 35, 37, 37 |
+
+**Missed again.** Two shards took 92 to 106 ms in one run with every statement logged, and a database with functions still replaces its backends. What is left is spread thin:
+`end_ddl` runs some hundred small queries in 7 to 12 ms, and the reading six in about 12.
+
+To acknowledge first, and have the next query wait for the reading, would meet the aim for a run of DDL alone. But `TRUNCATE` and then `INSERT` would take as long as now, and a sale's checkouts would wait too.

@@ -104,3 +104,22 @@ func TestAForeignKeyThatSetsADefaultIsNotTame(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, judge.Tame("DELETE FROM sections WHERE event = 7"))
 }
+
+func TestAConnectionsNextReadingSeesEachChangeOfAFunction(t *testing.T) {
+	conn := pgtest.Start(t, pgtest.Options{}).Conn(t, postgres.Superuser)
+	pgtest.Query(t, conn, "CREATE SCHEMA zoneproof")
+	for _, step := range []struct {
+		ddl   string
+		inert bool
+	}{
+		{"CREATE FUNCTION public.other() RETURNS int RETURN 1", true},
+		{"ALTER FUNCTION public.other RENAME TO mine", false},
+		{"DROP FUNCTION public.mine", true},
+		{"CREATE FUNCTION public.mine() RETURNS int RETURN 1", false},
+	} {
+		pgtest.Query(t, conn, step.ddl)
+		judge, err := inert.Load(t.Context(), conn)
+		require.NoError(t, err)
+		assert.Equal(t, step.inert, judge.Inert("SELECT mine()"), step.ddl)
+	}
+}
