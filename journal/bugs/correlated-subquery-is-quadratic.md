@@ -5,7 +5,7 @@
 **Cause.** The orders were gathered and passed to one shard as arrays, which the subquery unnested for each buyer.
 
 **Fix.** Where the subquery equates a gathered table's columns with the outer row's, a subquery that runs once hashes the rows into a `jsonb` object of 32,768 buckets. Each outer row unnests only its own bucket, and the conditions still apply to that.
-A table that the subquery joins to such a one gets buckets too, by that one's rows, as a `LATERAL` item. Without that, TPC-C's check of customers' balances read all order lines for each customer, and took over 90 s. A query of that form, with one warehouse, now takes 3.5 s, and 0.27 s when it can run on one shard.
+A table that the subquery joins to such a one gets buckets too, by that one's rows, as a `LATERAL` item. Without that, TPC-C's check of customers' balances read all order lines for each customer, and took over 90 s. A query of that form, with one warehouse, then took 3.5 s, and 0.27 s when it could run on one shard. Tables whose key the query gives [are no longer gathered](../decisions/bulk.md#tpc-cs-check).
 
 | Option | Verdict |
 |---|---|

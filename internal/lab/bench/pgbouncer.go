@@ -20,7 +20,7 @@ const (
 	// PgBouncer takes up to two fifths of the peer's CPU, and none of them should be the bottleneck.
 	coresPerPrimaryBouncer, coresPerStandbyBouncer = 2, 6
 	// The backends of a primary, unless they are tuned, and the most of a standby. A commit holds one until a standby has it.
-	writingBackends, readingBackends = 64, 18
+	writingBackends, readingBackends = 128, 18
 	// bouncerSweep is how often PgBouncer closes the backends that it has too many of.
 	bouncerSweep = time.Second / 3
 )
