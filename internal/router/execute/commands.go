@@ -55,7 +55,7 @@ func (s *Session) Parse(name, sql string, types []uint32, runsNext bool) error {
 	return nil
 }
 
-func (s *Session) keepStatement(name string, st *statement) error {
+func (s *preparer) keepStatement(name string, st *statement) error {
 	st.weigh()
 	if err := s.names.admitStatement(name, len(name)+st.size()); err != nil {
 		return err

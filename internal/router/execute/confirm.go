@@ -9,13 +9,13 @@ import (
 // description and the planner's errors reach none. So those wait for a primary's word, and start over if it has a newer catalog.
 
 // replan is refresh, for an error that the client will get.
-func (s *Session) replan(st *statement) error {
+func (s *preparer) replan(st *statement) error {
 	under := s.Catalog()
 	return s.ConfirmError(under, s.refresh(st))
 }
 
 // describeForClient gives a statement a description that the client may rely on.
-func (s *Session) describeForClient(st *statement) error {
+func (s *preparer) describeForClient(st *statement) error {
 	if err := s.replan(st); err != nil {
 		return err
 	}

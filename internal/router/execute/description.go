@@ -66,7 +66,7 @@ type description struct {
 }
 
 // describeStatement makes sure that a refreshed statement has its description.
-func (s *Session) describeStatement(st *statement) (err error) {
+func (s *preparer) describeStatement(st *statement) (err error) {
 	p := st.plan
 	switch {
 	case p.Kind == plan.Execute:
@@ -95,7 +95,7 @@ func (s *Session) describeStatement(st *statement) (err error) {
 
 func (st *statement) key() executor.Key { return executor.KeyOf(st.scope, st.sql, st.types) }
 
-func (s *Session) cachedDescription(st *statement) (*description, error) {
+func (s *preparer) cachedDescription(st *statement) (*description, error) {
 	key := st.key()
 	if d, ok := s.descriptions.Get(key); ok {
 		return d, nil
@@ -114,7 +114,7 @@ func (s *Session) cachedDescription(st *statement) (*description, error) {
 	return d, err
 }
 
-func (s *Session) askDescription(st *statement) (*description, error) {
+func (s *preparer) askDescription(st *statement) (*description, error) {
 	q := txn.Question{Step: wire.Step{Op: wire.Describe, SQL: gather.Describable(st.plan, st.sql), ParamTypes: st.types, Flags: executor.StepFlags(st.plan) & wire.NoSnapshot}, Catalog: st.scope.Catalog}
 	if st.plan.Kind == plan.Fetch {
 		if err := s.Co.Flush(); err != nil {

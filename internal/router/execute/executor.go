@@ -68,7 +68,7 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 }
 
 // route places a portal that shards run, and picks the executor for that place.
-func (s *Session) route(p *portal) error {
+func (s *placer) route(p *portal) error {
 	st, owners := p.statement, s.View.Map()
 	var route plan.Route
 	var refusal error
@@ -128,7 +128,7 @@ func acrossShards(p *plan.Plan) runner {
 }
 
 // reroute places a portal for several shards again as it starts, since the catalog may have changed since its Bind.
-func (s *Session) reroute(p *portal) error {
+func (s *placer) reroute(p *portal) error {
 	if p.place.Shards == nil || p.simple() || p.started() {
 		return nil
 	}

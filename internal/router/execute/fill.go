@@ -113,7 +113,7 @@ func (s *Session) checkKeys(filled *statement, values []byte, form *merge.Filled
 }
 
 // tryRoute returns why a statement has no route for some values, if it has none.
-func (s *Session) tryRoute(st *statement, values []byte) (unrouted, _ error) {
+func (s *preparer) tryRoute(st *statement, values []byte) (unrouted, _ error) {
 	if err := s.refresh(st); err != nil {
 		return nil, err
 	}

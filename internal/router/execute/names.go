@@ -74,11 +74,11 @@ func weight[T sized](name string, meaning T) int {
 	return len(name) + meaning.size()
 }
 
-func (s *Session) setStatement(name string, st *statement) {
+func (s *preparer) setStatement(name string, st *statement) {
 	s.record(change{name: name, statement: replace(&s.names, &s.names.statements, name, st)})
 }
 
-func (s *Session) setPortal(name string, p *portal) {
+func (s *preparer) setPortal(name string, p *portal) {
 	if p != nil {
 		s.names.serial++
 		p.serial = s.names.serial
@@ -89,7 +89,7 @@ func (s *Session) setPortal(name string, p *portal) {
 	s.record(change{name: name, isPortal: true, portal: replace(&s.names, &s.names.portals, name, p)})
 }
 
-func (s *Session) record(c change) {
+func (s *preparer) record(c change) {
 	if s.Pipelining() {
 		s.undo = append(s.undo, c)
 	}

@@ -19,7 +19,7 @@ import (
 var errGivenOID = pgmsg.Unsupported("a number for a regclass or the like is not supported here, since each shard has its own OIDs", "Give its name, in text format.")
 
 // checkGivenObjects follows the reading of a placed portal's parameters.
-func (s *Session) checkGivenObjects(p *portal) error {
+func (s *placer) checkGivenObjects(p *portal) error {
 	shard := slices.Max(append([]int{p.place.Shard}, p.place.Shards...))
 	switch c := p.plan.Copy(); {
 	case shard == 0:
@@ -63,7 +63,7 @@ func hasLargeWord(value []byte) bool {
 }
 
 // checkCopiedObjects lets a binary COPY have only such columns as a shard would also give untranslated.
-func (s *Session) checkCopiedObjects(p *portal, c *plan.Copy) error {
+func (s *placer) checkCopiedObjects(p *portal, c *plan.Copy) error {
 	names := slices.DeleteFunc(slices.Clone(c.Table.Objects), func(name string) bool { return c.Columns != nil && !slices.Contains(c.Columns, name) })
 	st := &statement{scope: p.statement.scope, plan: p.plan, sql: (&plan.CopyRows{Table: p.plan.Into}).Select(names)}
 	if err := s.describeStatement(st); err != nil {
@@ -76,7 +76,7 @@ func (s *Session) checkCopiedObjects(p *portal, c *plan.Copy) error {
 }
 
 // checkBinaryObjects refuses the columns of a described statement whose binary form could hold an OID that is not translated.
-func (s *Session) checkBinaryObjects(p *portal, st *statement, formats []int16) error {
+func (s *placer) checkBinaryObjects(p *portal, st *statement, formats []int16) error {
 	under, shard := st.scope.Catalog, slices.Max(append([]int{p.place.Shard}, p.place.Shards...))
 	nests, i := under.NestsObjects || p.plan.Has(effect.GivesObjects), -1
 	for _, c := range pgmsg.Columns(st.description.row) {

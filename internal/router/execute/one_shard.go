@@ -14,7 +14,7 @@ import (
 type oneShard struct{}
 
 // fetchesBinary is true of a simple query's FETCH from a BINARY cursor. A node would bind it with text formats, which override the cursor's.
-func (s *Session) fetchesBinary(p *portal) (bool, error) {
+func (s *placer) fetchesBinary(p *portal) (bool, error) {
 	if p.plan.Tag != "FETCH" || !p.simple() {
 		return false, nil
 	}
@@ -27,7 +27,7 @@ func (s *Session) fetchesBinary(p *portal) (bool, error) {
 	return cursor.IsOn(s.Env, p.place.Shard, "OPERATOR(pg_catalog.=) "+pgsql.Literal(p.plan.Name)+" AND is_binary") // a function may have declared it
 }
 
-func (s *Session) enqueueBind(p *portal) error {
+func (s *placer) enqueueBind(p *portal) error {
 	step, err := s.firstStep(p)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ var errCursorsApart = pgmsg.Unsupported("reading pg_cursors while a cursor is he
 var errChannelsApart = pgmsg.Unsupported("pg_listening_channels is not supported in a session that listens", "The router keeps its channels.")
 
 // checkOwnViews refuses to ask one backend about state of the session's that is kept elsewhere.
-func (s *Session) checkOwnViews(sql string, at *txn.Place) error {
+func (s *placer) checkOwnViews(sql string, at *txn.Place) error {
 	if s.Channels.Listening() && lexer.Mentions(sql, "pg_listening_channels") {
 		return errChannelsApart
 	}

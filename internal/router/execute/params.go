@@ -12,7 +12,7 @@ import (
 )
 
 // readParams checks a Bind's values. The result lasts until the next call.
-func (s *Session) readParams(st *statement, values []byte) (plan.Params, error) {
+func (s *preparer) readParams(st *statement, values []byte) (plan.Params, error) {
 	f, p := pgmsg.Fields{Rest: values}, &s.params
 	p.Formats, p.Values, p.OIDs = f.Formats(p.Formats[:0]), f.Values(p.Values[:0]), nil
 	s.resultFormats = f.Formats(s.resultFormats[:0])
@@ -31,7 +31,7 @@ func (s *Session) readParams(st *statement, values []byte) (plan.Params, error) 
 }
 
 // checkParams reads a portal's values into s.params, with their types if the router needs those.
-func (s *Session) checkParams(p *portal) error {
+func (s *placer) checkParams(p *portal) error {
 	if p.simple() {
 		return nil
 	}
@@ -45,7 +45,7 @@ func (s *Session) checkParams(p *portal) error {
 }
 
 // findEmbedding notes which of a placed portal's columns hold OIDs that must become those of shard 0.
-func (s *Session) findEmbedding(p *portal) error {
+func (s *placer) findEmbedding(p *portal) error {
 	st, at := p.statement, &p.place
 	switch c := p.plan.Copy(); {
 	case at.Shard == 0 && at.Shards == nil:
@@ -63,7 +63,7 @@ func (s *Session) findEmbedding(p *portal) error {
 }
 
 // describeBindable describes a statement that the router will bind, though the client may have sent it as a simple query.
-func (s *Session) describeBindable(st *statement) error {
+func (s *preparer) describeBindable(st *statement) error {
 	err := s.describeStatement(st)
 	if err == nil && st.simple != nil && len(st.description.params) > len(st.types) {
 		return pgmsg.NewError("42P02", "there is no parameter $1")
@@ -72,7 +72,7 @@ func (s *Session) describeBindable(st *statement) error {
 }
 
 // bound describes a statement, and reads some values for it.
-func (s *Session) bound(st *statement, values []byte) (executor.Bound, error) {
+func (s *preparer) bound(st *statement, values []byte) (executor.Bound, error) {
 	if err := s.describeBindable(st); err != nil {
 		return executor.Bound{}, err
 	}
@@ -84,7 +84,7 @@ func (s *Session) bound(st *statement, values []byte) (executor.Bound, error) {
 }
 
 // findCopysEmbedding describes a query that has the columns of a binary COPY, whose data names no types.
-func (s *Session) findCopysEmbedding(p *portal, rows *plan.CopyRows) error {
+func (s *placer) findCopysEmbedding(p *portal, rows *plan.CopyRows) error {
 	st, reword := &statement{scope: p.statement.scope, plan: p.plan}, merge.Unplaced
 	if q := rows.Query; q != nil {
 		st.sql, reword = q.SQL, func(err error) error { return p.statement.inQuery(pgmsg.Shifted(err, q.Offset)) }
@@ -103,7 +103,7 @@ func (s *Session) findCopysEmbedding(p *portal, rows *plan.CopyRows) error {
 }
 
 // paramsOf returns the values that were last read, which must be that portal's.
-func (s *Session) paramsOf(p *portal) plan.Params {
+func (s *placer) paramsOf(p *portal) plan.Params {
 	if p.simple() {
 		return plan.Params{}
 	}

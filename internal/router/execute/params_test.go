@@ -16,7 +16,7 @@ func FuzzReadParams(f *testing.F) {
 	f.Add([]byte{0, 1, 0, 1, 0, 2, 255, 255, 255, 255, 0, 0, 0, 1, 7, 0, 1, 0, 1})
 	f.Add([]byte{0, 0, 0, 1, 255, 255, 255, 254, 0, 0})
 	f.Fuzz(func(t *testing.T, values []byte) {
-		s := &Session{Scratch: new(Scratch)}
+		s := preparer{Scratch: new(Scratch)}
 		params, err := s.readParams(new(statement), values)
 		if err != nil {
 			require.Equal(t, pgmsg.CodeProtocol, pgmsg.AsPgError(err).Code)

@@ -28,7 +28,7 @@ func runsOnShards(p *plan.Plan) bool {
 }
 
 // locate settles what a route leaves to the session.
-func (s *Session) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *plan.Route) (err error) {
+func (s *placer) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *plan.Route) (err error) {
 	*at = txn.Place{
 		Shard: route.Shard, Catalog: scope.Catalog, Flags: executor.StepFlags(p), Opaque: p.Has(effect.Opaque),
 		Ties:  p.HasAny(effect.Opaque, effect.Writes, effect.Clock, effect.HiddenClock, effect.AsksStart) || len(p.Settings) > 0,
@@ -76,7 +76,7 @@ func (s *Session) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *
 }
 
 // locateCursor finds a cursor's shard. One that the router doesn't know may have been opened by a function.
-func (s *Session) locateCursor(at txn.Place, name string) (_ txn.Place, err error) {
+func (s *preparer) locateCursor(at txn.Place, name string) (_ txn.Place, err error) {
 	switch known := s.names.portals.get(name); {
 	case known == nil:
 		at.Footprint, at.Flags = footprint.Everything, at.Flags|wire.Draws

@@ -99,7 +99,7 @@ func (s *Session) bindPortal(p *portal) error {
 }
 
 // firstStep is the one that brings a portal's text to a shard: all of a simple query, or else a Bind.
-func (s *Session) firstStep(p *portal) (step wire.Step, err error) {
+func (s *placer) firstStep(p *portal) (step wire.Step, err error) {
 	st, at := p.statement, &p.place
 	step = wire.Step{Op: wire.Query, SQL: st.sql, Flags: at.Flags, Drawn: st.drawn}
 	if !p.plan.Plain() {
@@ -243,7 +243,7 @@ func (s *Session) runFinished(p *portal) error {
 }
 
 // closeLater closes a portal before its shards' next statements.
-func (s *Session) closeLater(p *portal) error {
+func (s *placer) closeLater(p *portal) error {
 	if p == nil || !p.onShard() && p.place.Shards == nil {
 		return nil
 	}

@@ -46,7 +46,7 @@ func declaredTypes(s *Session, sql string) ([]uint32, error) {
 }
 
 // prepared returns the statement that an EXECUTE names, with its description.
-func (s *Session) prepared(execute *plan.Plan) (*statement, error) {
+func (s *preparer) prepared(execute *plan.Plan) (*statement, error) {
 	st, err := s.names.statement([]byte(execute.Name))
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func (s *Session) chooseExecuted(p *portal, resultFormats []int16) error {
 }
 
 // describeExecute describes an EXECUTE, whose statement need not exist yet.
-func (s *Session) describeExecute(execute *statement) error {
+func (s *preparer) describeExecute(execute *statement) error {
 	d := &description{params: execute.types, row: pgmsg.AppendMessage(nil, pgmsg.NoData)}
 	if s.names.statements.get(execute.plan.Name) != nil {
 		st, err := s.prepared(execute.plan)

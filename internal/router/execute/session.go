@@ -39,25 +39,33 @@ func NewServer(f *fleet.Fleet, planner *plan.Planner) *Server {
 	}
 }
 
-// Session holds one client's statements and portals, and runs them.
+// Session holds one client's statements and portals, and runs them. It is the top of three layers, none of which can reach one above it.
 type Session struct {
-	*Server
-	*executor.Env
+	placer
 
-	names namespace
 	// merged has the merges that have rows left.
 	merged      merged.Session
 	consumer    own.Consumer
 	runs        limited.Runs
 	constraints spanning.Keeper
+}
 
+// placer finds a portal's shards, checks its values against those, and writes its steps. It runs no statement of the client's.
+type placer struct{ preparer }
+
+// preparer keeps the client's names, plans and describes statements, and reads their parameters.
+type preparer struct {
+	*Server
+	*executor.Env
+	names namespace
 	// Scratch is nil while the session is idle, so that it stays small.
 	*Scratch
 }
 
 // NewSession returns one for a client. Its Tx needs the session's portals, so a function makes it.
 func (srv *Server) NewSession(of *txn.State, client executor.Client, adminOnly bool, tx func(txn.Portals) executor.Tx) *Session {
-	s := &Session{Server: srv, names: namespace{shared: &srv.nameBytes}}
+	s := new(Session)
+	s.Server, s.names.shared = srv, &srv.nameBytes
 	s.Env = &executor.Env{Shared: srv.shared, State: of, Co: tx(portals{s}), Client: client, Nested: s, AdminOnly: adminOnly, Since: time.Now()}
 	s.merged = merged.NewSession(s.Env, srv.merges, s.names.mergedQuery)
 	return s

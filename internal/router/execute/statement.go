@@ -72,7 +72,7 @@ func (st *statement) weigh() {
 }
 
 // refresh plans a statement again if its names may have changed their meaning.
-func (s *Session) refresh(st *statement) error {
+func (s *preparer) refresh(st *statement) error {
 	scope := s.Scope()
 	if scope == st.scope {
 		return s.Admit(st.plan, nil)
@@ -114,7 +114,7 @@ func (st *statement) allowed(p *plan.Plan, err error) (*plan.Plan, error) {
 
 // describeWith keeps the types that the client was told for parameters, as PostgreSQL does when the schema changes.
 // It names a user's type only if another would be inferred, since a named one is looked up on shard 0.
-func (s *Session) describeWith(st *statement, told []uint32) error {
+func (s *preparer) describeWith(st *statement, told []uint32) error {
 	types := make([]uint32, len(told))
 	copy(types, st.types)
 	for i, oid := range told {
@@ -133,7 +133,7 @@ func (s *Session) describeWith(st *statement, told []uint32) error {
 }
 
 // inferTypes describes a statement. It returns none, and leaves the transaction well, if PostgreSQL can't tell its parameters' types.
-func (s *Session) inferTypes(st *statement) ([]uint32, error) {
+func (s *preparer) inferTypes(st *statement) ([]uint32, error) {
 	if !s.Tx.Untouched() && runsOnShards(st.plan) && (s.Tx.DDL() || !s.descriptions.Contains(st.key())) {
 		step := wire.Step{Op: wire.Describe, SQL: gather.Describable(st.plan, st.sql), ParamTypes: st.types}
 		if rejection, err := s.Co.Rehearse(st.scope.Catalog, step); rejection != nil || err != nil {
@@ -157,7 +157,7 @@ func sameShape(a, b pgmsg.Message) bool {
 	return bytes.Equal(shape(a), shape(b))
 }
 
-func (s *Session) refreshAndDescribe(st *statement) error {
+func (s *preparer) refreshAndDescribe(st *statement) error {
 	if err := s.refresh(st); err != nil {
 		return err
 	}

@@ -103,7 +103,7 @@ func (s *Session) replace(p *portal, refusal error) (replaced bool, err error) {
 }
 
 // rewritten returns the text that a portal's shards must run.
-func (s *Session) rewritten(p *portal) (sql string, err error) {
+func (s *placer) rewritten(p *portal) (sql string, err error) {
 	sql = p.statement.sql
 	if p.plan.Takes(plan.Gather) {
 		sql, err = gather.Statistics(s.Env, &s.gathered, p.plan, sql)

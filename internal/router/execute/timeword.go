@@ -16,7 +16,7 @@ import (
 var textTypes = []uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.JSONOID, pgtype.JSONBOID, pgtype.TextArrayOID}
 
 // checkValues refuses a placed statement for what its literals, its parameters or their types say. No plan can tell that.
-func (s *Session) checkValues(p *portal) error {
+func (s *placer) checkValues(p *portal) error {
 	st, at, params := p.statement, &p.place, s.params
 	if p.simple() {
 		params = plan.Params{}
@@ -38,7 +38,7 @@ func (s *Session) checkValues(p *portal) error {
 	return inspect.CheckParamTypes(s.Env, st.planned(nil), at)
 }
 
-func (s *Session) readsTimeWord(st *statement, params plan.Params) (bool, error) {
+func (s *placer) readsTimeWord(st *statement, params plan.Params) (bool, error) {
 	if kind := st.plan.Kind; kind != plan.Query && kind != plan.Call && kind != plan.Declare {
 		return false, nil
 	}
@@ -67,7 +67,7 @@ func (s *Session) readsTimeWord(st *statement, params plan.Params) (bool, error)
 	return answer == "true", err
 }
 
-func (s *Session) isTimeParam(st *statement, index int, value string) (bool, error) {
+func (s *placer) isTimeParam(st *statement, index int, value string) (bool, error) {
 	if err := s.describeStatement(st); err != nil || index >= len(st.description.params) {
 		return false, err
 	}

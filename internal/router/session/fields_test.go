@@ -27,7 +27,10 @@ type fates struct {
 
 // A door takes a session for movable unless something objects. So whoever adds a field must say what a move does with it.
 func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
-	names, _ := reflect.TypeFor[execute.Session]().FieldByName("names")
+	typeOf := func(name string) reflect.Type {
+		field, _ := reflect.TypeFor[execute.Session]().FieldByName(name)
+		return field.Type
+	}
 	for of, fate := range map[reflect.Type]fates{
 		reflect.TypeFor[session](): {
 			carried: "skipping", disposable: "client planner carried timeouts terminated round", parts: "State exec overlaps co settings",
@@ -43,12 +46,14 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 			carried: "token reported startup stored committed customs", pinning: "session current", disposable: "shared backends client",
 		},
 		reflect.TypeFor[execute.Session](): {
-			pinning: "merged constraints", disposable: "Server consumer runs Scratch", parts: "Env names",
+			pinning: "merged constraints", disposable: "consumer runs", parts: "placer",
 		},
+		typeOf("placer"):   {parts: "preparer"},
+		typeOf("preparer"): {disposable: "Server Scratch", parts: "Env names"},
 		reflect.TypeFor[executor.Env](): {
 			carried: "AdminOnly", disposable: "Shared Since", parts: "State Co Client Nested",
 		},
-		names.Type: {carried: "statements", pinning: "portals cursors", disposable: "bytes shared serial carried"},
+		typeOf("names"): {carried: "statements", pinning: "portals cursors", disposable: "bytes shared serial carried"},
 	} {
 		var fields []string
 		for field := range of.Fields() {
