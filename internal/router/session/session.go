@@ -213,8 +213,7 @@ func (s *session) serveRounds() bool {
 
 // accept takes the result of one Read, and runs the round if it is complete.
 func (s *session) accept(kind byte, body []byte, err error) bool {
-	var skipped *pgconn.PgError
-	if err != nil && !errors.As(err, &skipped) {
+	if _, skipped := errors.AsType[*pgconn.PgError](err); err != nil && !skipped {
 		return false
 	}
 	switch kind {

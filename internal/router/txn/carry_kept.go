@@ -70,9 +70,10 @@ func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 		k.token, keeps = text, append(keeps, protocol.Keep{Key: []byte{resume.KeptToken}, Value: []byte(text)})
 	}
 	for _, s := range k.sights {
-		seen := number(number(nil, uint64(s.position)), uint64(co.View.Map().Tenure(s.shard)))
-		seen = number(seen, co.token.LatestVouch(s.shard))
-		keeps = append(keeps, protocol.Keep{Key: number([]byte{resume.KeptSight}, uint64(s.shard)), Value: seen})
+		const usualBytes = 16
+		key := number(append(make([]byte, 0, usualBytes), resume.KeptSight), uint64(s.shard))
+		seen := number(number(key[len(key):], uint64(s.position)), uint64(co.View.Map().Tenure(s.shard)))
+		keeps = append(keeps, protocol.Keep{Key: slices.Clip(key), Value: number(seen, co.token.LatestVouch(s.shard))})
 	}
 	for _, name := range k.newDraws {
 		keeps = append(keeps, protocol.Keep{Key: append([]byte{resume.KeptDraw}, name...), Value: number(nil, uint64(k.draws[name]))})
