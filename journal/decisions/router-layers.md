@@ -25,6 +25,9 @@ reaches a shard as one `Query` step, and its executor sends the row description 
 What needs no request, such as whether the transaction is in a block, is a plain `txn.State` that all three layers share.
 Putting that behind the interface too would have doubled it, and every fake.
 
+`execute.Session` later grew to 103 methods. It is now three layers, each embedded in the next: `preparer` plans and describes, `placer` routes and checks, and `Session` runs.
+`txn.Coordinator` has 108 and is still one type, since every exchange reaches back to all of it.
+
 ## Cost
 
 The router's CPU time for each transaction of `pgbench`, in µs. Two clusters of two shards, one of each build, ran side by side

@@ -94,7 +94,7 @@ So the top rate has not measurably moved, nor have the stalls. An ORM's checkout
 | Tag a write without asking whether it has written | A statement that changed no row would become a write, with provisional results and a share in two phases |
 | Skip the check of a sequence's resets | A level could carry a new value under an old number, and another shard would then ignore it |
 | Delete the router's [shared reads](sharing.md) | Browsing is no slower without them, at 1.00±0.04. But a crowd on one row (`--only hot-read`) gets 61,924, 60,851 and 48,182 reads a second from the nodes' cache alone, against 79,627, 64,050 and 74,759 |
-| Send a driver's batch to its shards at once | Statements would take their locks and draw their serials out of order, and one shard's stale map would fail what can now start over. Joining plain inserts into one statement under a savepoint, and running them singly after any error, would keep all that. It is the next thing to try |
+| Send a driver's batch to its shards at once | It was [built later](overlap.md) |
 
 ## What stops the rest
 
