@@ -16,7 +16,9 @@ import (
 
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
@@ -77,6 +79,10 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.reconnect(0)
 	u.insist("INSERT INTO jobs SELECT n, n FROM generate_series(3, 10) n")
 	u.requireJobsAndHalls(10)
+	workMem := u.query("SHOW work_mem")[0]
+	t.Run("the rollback keeps to the stored settings", func(t *testing.T) {
+		knownbug.Expect(t, "rollback-ignores-stored-settings", terse.Choose(workMem == "6MB", nil, fmt.Errorf("work_mem is %s", workMem)), "work_mem is 4MB")
+	})
 	u.awaitRestorable(time.Now())
 	u.down()
 
