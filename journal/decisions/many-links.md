@@ -24,11 +24,16 @@ Two routers ran side by side, on two quiet cores each of an Intel virtual machin
 
 | One thread, at 4,500 a second | Without | With | Verdict |
 |---|---|---|---|
-| Settled positions are cached, sights are pruned when their list has doubled, and tokens merge in one pass | 141; 147 | 131; 132 | **Kept** |
+| Settled positions are cached, sights are pruned when their list has doubled, and tokens merge in one pass | 147; 145; 144 | 133; 131; 131 | **Kept** |
 | [A request on an idle link is written by its session](many-links-lone-writes.patch) | 126; 123 | 121; 122 | 1% on two threads, and nothing on 12 shards. Not worth a write that can block |
 | Six allocations fewer, with [bookmarks encoded by hand](many-links-bookmarks.patch) | 141; 142; 140 | 139; 138; 140 | The two plain ones were kept, and the encoder was not |
 | A profile-guided build | 140; 139; 142 | 140; 138; 139 | No gain |
 | Huge pages for the heap, collapsed from outside | 129; 129 | 123; 123 | Left to the machine's setting. Asking for them can stall a process while the kernel compacts |
+
+At 6,000 a second, on two threads, the first change gave 155, 163 and 160 against 176, 175 and 174. On 12 shards it gave 100, 97 and 97 against 101.
+
+**On 12 real shards, nothing was gained.** Under the checked sale, at 1,500 a second for each router, the two builds took 218 and 210 µs against 200 and 210. One of the two routers also fed the index, and which is not known.
+So the target of 90 is missed there. A router that is so lightly loaded wakes twice for each request.
 
 **Wrong guesses.** That hand-offs between goroutines were the cost, a second time. And that the early exits of a keyed statement were: all of `exchange.start` but its sending is about 4%.
 
