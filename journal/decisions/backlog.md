@@ -29,16 +29,16 @@ If no replica answers the probe, the call waits at the gate as before.
 
 ## Cold backends
 
-We read each backend's CPU clock and page faults around its first statements on a new primary. A first `INSERT` took 2 to 3 ms on most, and 6 to 9 with 300 faults on others, against 0.7 later.
+We read each backend's CPU clock and page faults around its first statements on a new primary. A first `INSERT` took 2 to 3 ms on some, and 4 to 9 with up to 440 faults on others, against 0.7 later.
 Those others had never planned it. A seat that restarts just after a failover asks a primary whose tally still has only reads. It opened its backends then, and counted them as having planned every statement that it had ever heard of.
-A keeper now keeps a statement for a minute after its last mention, and one that comes back counts as new. In the next 11 failovers, that `INSERT` took 1.4 to 4 ms on every backend that had rehearsed.
+A keeper now keeps a statement for a minute after its last mention, and one that comes back counts as new. In the next 12 failovers, that `INSERT` took 1.4 to 4 ms on every backend that had rehearsed.
 
 **Why a sale's first loss was the slowest.** Zone a leads two of the four shards, so its second loss is slow too. But the first also meets the deep end of the pools, whose connections have prepared nothing yet.
 
 ## Replica reads give way
 
 A new primary's first transactions take 100 to 180 ms, though they need under 10 ms of CPU. The cores were 75 to 90% busy before, so only work that waits can make room.
-While a router reports a zone and has held a request for a primary, it holds replica reads. They go once no primary has left a stream without its first answer for 60 ms, or after 500 ms. In 35 such waits that took 81 to 512 ms, and about 260 at the median.
+While a router reports a zone and has held a request for a primary, it holds replica reads. They go once no primary has left a stream without its first answer for 60 ms, or after 500 ms. In 24 cuts that moment came after 81 to 512 ms, and 280 at the median.
 
 [An earlier try](zone-verdict.md#what-it-gains) gained nothing, while a retry's second wait hid all else. It held each read for 250 ms at most, and only in half of the clients. This one spares the sessions that write instead.
 
@@ -57,6 +57,6 @@ Variants took turns within each sale, one cut or frozen zone each, at 60% load. 
 | No ramp, no gathering, and reads give way | 420; 923 | 327; 772 |
 
 **No single gain is beyond the noise.** Allowing for each sale and zone, the first set's rows were 1.05, 1, 0.93, 1.10 and 0.78, each ±0.09. The three pairs that differ in held reads gave 0.93, 0.71 and 0.85, so those were kept, though two pairs differ in more or rest on few cuts.
-The gate's change gained nothing alone, and without the ramp the worst cases were the worst of all. The case for a retry's place is the traces: a retry then waited 2 to 12 ms for its backend, where it had waited 100 to 300.
+The gate's change gained nothing alone, and without the ramp the worst cases were the worst of all. The case for a retry's place is the traces: one after a taken seat then waited up to 12 ms for its backend, where it had waited 100 to 300.
 
 Time slices of 0.1 ms, for our processes or for PostgreSQL's too, left the hottest counter's turn at 4.1 to 4.6 ms, against 4.3. That was with three zones. Niceness was not tried again, since it [can't work here](stalls.md#what-drains-a-backlog).
