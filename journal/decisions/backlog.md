@@ -60,3 +60,44 @@ Variants took turns within each sale, one cut or frozen zone each, at 60% load. 
 The gate's change gained nothing alone, and without the ramp the worst cases were the worst of all. The case for a retry's place is the traces: one after a taken seat then waited up to 12 ms for its backend, where it had waited 100 to 300.
 
 Time slices of 0.1 ms, for our processes or for PostgreSQL's too, left the hottest counter's turn at 4.1 to 4.6 ms, against 4.3. That was with three zones. Niceness was not tried again, since it [can't work here](stalls.md#what-drains-a-backlog).
+
+## Together
+
+    scripts/time-stalls '' '--only frozen' '--only cut-off' '--only killed' '--only switched --faults 6'
+
+The builds ran alternately, three times each, on an idle 32-core AMD EPYC virtual machine. The later one also has other changes to doors, routers and the gate. No connection broke, and no commit got 08007.
+
+| Longest checkout, ms | `ecde774` | `7f983ac` |
+|---|---|---|
+| Two zones served, a second | 5,276 (4,627-5,827) | 5,451 (4,806-6,173) |
+| Frozen | 443 422 505; 408 631 533; 482 370 775 | 819 273 314; 344 242 446; 402 681 318 |
+| Cut off | 601 319 377; 533 538 397; 500 409 417 | 379 359 338; 374 424 350; 329 395 421 |
+| Killed | 448 606 626; 584 487 399; 775 616 802 | 490 260 592; 521 368 466; 591 478 725 |
+| All 27 losses | 500 (319-802), and 8 over 600 | 395 (242-819), and 3 over 600 |
+| 27 returns | 249 (166-689), and 7 over 350 | 224 (106-517), and 4 over 350 |
+| 18 switchovers of every shard | 404 (256-520) | 260 (192-435) |
+
+The worst case has not moved. Why a killed zone is slower than one that is cut off was not traced.
+
+## What stops each target
+
+The traces are from another machine, with Intel cores whose speed varied with its other work.
+
+| Target | Measured | What stops it |
+|---|---|---|
+| 4 shards at 60%: 300 ms, and 600 at worst | 395, and 819 | The outage is 100 to 150 ms. A new primary's first transactions then take 100 to 180 on full cores, and a taken seat adds 30 to 60. A moved session first [asks for its serials' levels](sequences-keep-level.md), which a new primary answers after 40 to 110 ms |
+| The same with 16 shards | 630 to 1,346, in six losses at 1,576 and 1,769 a second. The killed zones' run did not end in its time | Not traced. Two zones served under 3,000 a second, at 1.4 to 1.5 ms of CPU for each request. Most of the longest checkouts began 100 to 320 ms after the fault, and needed one try, so it is the backlog |
+| At 85%: 1 s | 956 at the first loss of one sale, which then fell 26 s behind | The hottest counter. See below |
+| Returns: 350 at worst | 517 | A return includes the switchovers that send the leads home. Most of the longest checkouts fell 2 to 3 s in, at about the time of those |
+| Every shard switched over: 250 | 260, and 435 at worst | The shard has no primary for only 40 to 100 ms. Then come the same first transactions, while the old primary replays and new backends open |
+| No election in two hours at 80% | None in 270 s at 5,585 a second, with no error. The longest checkout took 224 ms | Two hours were not run |
+
+**85% is all that the hottest counter can sell.** In that sale each buyer held the row for 8 to 11 ms, even with three zones: 2.5 to 3.5 to reach the client, 4 to 5.5 for the `COMMIT` to come back, and 2 in the node. So it sold 85 to 120 a second, and was offered 119.
+The closed loop that sets the rate is limited by the same row, whose turn then took 7 to 10 ms. Its 256 clients also leave their backlog there unserved, which five seconds don't average out. A quicker turn would raise that rate too, until the cores set it.
+With unmodified PostgreSQL the lock can't pass on before the client has said `COMMIT`, so what is left is the dozen wake-ups of that round trip. One sale at 65% fell behind for good in the same way, while that trip took 10 to 30 ms for a reason that we did not find.
+
+## Not built
+
+- Running held requests while the winner waits for its voter. It could hide 30 ms of the first transactions, but changes rule 7.
+- Answering a question about levels after a probe. It would save about 20 ms, and needs a proof about resets that are not yet durable.
+- Making a planned failover wait until its successor's backends are warm.
