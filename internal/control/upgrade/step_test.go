@@ -186,6 +186,13 @@ func TestARollbackHaltsBeforeAReleaseThatIsTooOld(t *testing.T) {
 	assert.NotContains(t, w.running, oldImage)
 }
 
+func TestAClusterThatGrewFromOneShardTakesNoImageOfTheLastRelease(t *testing.T) {
+	v := view{Topology: &topology.Topology{Shards: make([]topology.Shard, 2)}, hosts: map[string]*host.Status{"a": {Images: []host.Image{{Name: oldImage, Release: "0.3.1"}}}}}
+	assert.Empty(t, v.tooOld(oldImage))
+	v.Added = 1
+	assert.Len(t, v.tooOld(oldImage), 1)
+}
+
 func TestARollbackGoesOnWithoutASilentHost(t *testing.T) {
 	w := newWorld(t)
 	w.finish()

@@ -49,6 +49,10 @@ func TestAClusterOfOneShardGrows(t *testing.T) {
 	for range 8 {
 		other.exec("INSERT INTO gifts (event, buyer) VALUES (1, 1);\nSELECT own_id()")
 	}
+	backend, err := devtest.ConnectBeneath(t.Context(), c.Primary(0))
+	require.NoError(t, err)
+	defer func() { _ = backend.Close(t.Context()) }()
+	require.NoError(t, backend.Exec(t.Context(), "PREPARE id AS SELECT txid_current(); EXECUTE id").Close())
 	other.exec("SELECT pg_advisory_lock(7)")
 	open.exec("BEGIN;\nSELECT txid_current() FROM settings")
 	held := c.StopAt(stop.AfterCopy)
@@ -61,6 +65,10 @@ func TestAClusterOfOneShardGrows(t *testing.T) {
 	release()
 	require.NoError(t, joined())
 	require.Equal(t, "UPDATE 1 <nil>", renamed())
+	planned, err := backend.Exec(t.Context(), "EXPLAIN (VERBOSE, FORMAT JSON) EXECUTE id; SELECT zoneproof.recent_ddl() -> 'since' = zoneproof.recent_ddl() -> 'version'").ReadAll()
+	require.NoError(t, err)
+	require.Contains(t, string(planned[0].Rows[0][0]), "CASE WHEN", "the plan has the wrapper")
+	require.Equal(t, "t", string(planned[1].Rows[0][0]), "no earlier catalog passes")
 	open.requireState("40001", "SELECT txid_current()")
 	open.exec("ROLLBACK")
 	other.exec("BEGIN;\nUPDATE orders SET buyer = 'later' WHERE event = 1 AND buyer = 'late';\nCOMMIT")
