@@ -16,7 +16,7 @@ The stand-ins have no gate, which would let some answers share a packet, and the
 | On one thread | 141 | 7.6 |
 | Of those, on links to nodes | | 3.9, of which 1.1 only acknowledge |
 | On links to its four doors | | 3.7, of which 0.6 only acknowledge |
-| Held to two threads | 189 | 7.9 |
+| Made to use two threads | 189 | 7.9 |
 
 **Half of the packets are the doors',** which no choice of shards would touch. Links take 41% of the profile, and system calls half of that. A second thread costs more than all those calls.
 
@@ -72,7 +72,7 @@ With real nodes, all of this and [the weights of slow routers](door.md#a-router-
 | Change | A router before 256 shards |
 |---|---|
 | A link's watch stops its timer once nothing waits, and a link asks the kernel for its losses at most every eighth write | 139 µs in place of 141, and three allocations fewer |
-| **Lost:** a lone message is written by its sender, with no wake-up of the link's writer | 1 to 2% more, on one thread or two. Switches fell from 2.8 to 2.5, but it puts a system call under its callers' locks |
+| **Lost:** a lone message is written by its sender, with no wake-up of the link's writer | A further 1 to 2%, on one thread or two. Switches fell from 2.8 to 2.5, but it puts a system call under its callers' locks |
 | **Lost:** every message is | No gain, and a third more packets to doors |
 
 [door-packets-direct.patch](door-packets-direct.patch) has those that lost, and applies to `c76175e2`. The guess had been that the writer's wake-up was most of what a second thread costs. It was a fifth of the switches.
@@ -81,7 +81,7 @@ Acknowledgements can't be held for the next request, since Linux sends one withi
 
 ## What the door costs 16 shards
 
-With 30 routers on 8 cores and 192 clients, a door's rate was 0.79 to 0.86 of that of direct clients, over six pairs of clusters. A cluster's second sale was a fifth faster than its first, so the order was swapped.
+With 30 routers on 8 cores and 192 clients, a door's rate was 0.84 of that of direct clients, in the mean of twelve pairs that ranged from 0.73 to 1.02. A cluster's second sale was a fifth faster than its first, so the order was swapped.
 One pair of sales in the same cluster may so show a third, or nothing.
 
 | µs a request, at 3,500 a second; one run | Routers | Door | Client | Nodes | PostgreSQL | Cores in use |
