@@ -67,6 +67,15 @@ With real nodes, all of this and [the weights of slow routers](door.md#a-router-
 | Their median at 5,000 a second, ms | 17.3; 6.7; 6.7 | 7.3; 18.9; 7.0 |
 | At 300 | 1.9; 1.9; 1.9 | 1.7; 2.1; 1.8 |
 
+**Where requests are quick, less lingering means more packets.** One router and one door served 12 real shards at 5,000 a second, with a zone down. The builds ran twice each, and differed in other work too.
+
+| | Router, µs a request | Its packets | Median request, ms |
+|---|---|---|---|
+| Before | 141; 146 | 8.2; 7.4 | 2.9; 3.8 |
+| After | 145; 147 | 8.8; 9.3 | 3.1; 2.2 |
+
+**The targets of 90 µs and 4 packets are missed.** A request needs about six packets unless it waits for others, and a wait that would halve them is as long as the request.
+
 ## Smaller changes
 
 | Change | A router before 256 shards |
