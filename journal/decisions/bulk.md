@@ -22,7 +22,7 @@ The quiet machine ran a build without [these changes](#what-each-change-gained),
 | `COPY` of 10,000 rows into 4 shards | 319, 306, 342 | 343, 303, 284 |
 | Into one | 323, 271, 280 | 323, 257, 208 |
 
-So only the large write gained clearly. `COPY` stayed within its spread. Large reads took a little less CPU, but six clients made a tenth fewer of them, and we don't know why.
+So only the large write gained clearly. `COPY` stayed within its spread. Large reads took a little less CPU, but six clients made a tenth fewer of them, probably since the node then fitted on one thread: it used 0.75 of a core, and had used 1.1.
 
 ## The floor (estimates)
 
