@@ -4,12 +4,15 @@
 // A batch waits for half of the most that were lately under way at once, but no longer than
 // a few batches take. Clients that each wait for an answer before they ask again then form two
 // groups that take turns, and lose little. When CPU runs short, for whatever reason, work takes
-// longer and more is under way, so batches grow. Nothing measures the CPU.
+// longer and more is under way, so batches grow. Nothing measures the CPU, but a node that waits for
+// its disk while cores are idle would only lose by that, and gathers nothing.
 package batch
 
 import (
 	"math"
 	"time"
+
+	"zoneproof/internal/cpu"
 )
 
 const (
@@ -53,7 +56,9 @@ func (c *Crowd) Took(d time.Duration) {
 }
 
 // Next is called once for each batch, and plans a gathering.
-func (c *Crowd) Next() (none Gathering) {
+func (c *Crowd) Next() Gathering { return c.next(cpu.DiskBound()) }
+
+func (c *Crowd) next(diskBound bool) (none Gathering) {
 	most := c.most
 	c.most = 0
 	if most < 2 { // a lone client never waits
@@ -63,7 +68,7 @@ func (c *Crowd) Next() (none Gathering) {
 	if c.lately > float64(backlogFactor*most) {
 		c.lately /= 2
 	}
-	if c.lately = max(float64(most), c.lately*decay); c.lately < float64(c.Few) {
+	if c.lately = max(float64(most), c.lately*decay); c.lately < float64(c.Few) || diskBound {
 		return none
 	}
 	quorum := int(math.Round(c.lately / 2))

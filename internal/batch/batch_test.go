@@ -23,6 +23,8 @@ func TestAGatheringFollowsTheCrowdAndTheWork(t *testing.T) {
 	require.Equal(t, Gathering{5, 3 * ms}, settle(10, ms))
 	require.Equal(t, Gathering{20, 6 * ms}, settle(40, 2*ms))
 	require.Equal(t, Gathering{48, longestWait}, settle(1000, time.Second))
+	c.See(1000)
+	require.Zero(t, c.next(true), "the cores have room, and the disk is what takes time")
 	var after Gathering
 	for range 8 {
 		c.See(3)

@@ -16,7 +16,13 @@ const (
 	diskSamples = int(30 * time.Second / fitInterval)
 )
 
-var diskWaits atomic.Int64
+var (
+	diskWaits atomic.Int64
+	diskBound atomic.Bool
+)
+
+// DiskBound says that this process has lately waited for its disk, as a node does whose data outgrows its memory, and that the cores have room.
+func DiskBound() bool { return diskBound.Load() }
 
 // NoteDiskWait follows a brief piece of work that may have read a disk.
 func NoteDiskWait(began time.Time) { diskWaits.Add(int64(time.Since(began))) }
