@@ -39,3 +39,21 @@ func (s *Seat) catchUpVacuum(ctx context.Context, server *postgres.Server) {
 		chans.Sleep(ctx, vacuumDelay)
 	}
 }
+
+// catchUpCheckpoint makes up for the checkpoints that failovers have cut short, unless a zone is lost. It doesn't wait
+// until the shard is whole: the old primary first replays that very WAL, and a drill may follow at once.
+func catchUpCheckpoint(ctx context.Context, s *Seat) {
+	if !chans.Sleep(ctx, vacuumDelay) || s.Full() != "" {
+		return
+	}
+	peers := s.self.Peers()
+	s.mu.Lock()
+	complete := s.conditions.peers[peers[0]].present() && s.conditions.peers[peers[1]].present()
+	s.mu.Unlock()
+	if !complete {
+		return
+	}
+	if err := s.postgres.ShortenReplay(ctx); err != nil && ctx.Err() == nil {
+		s.log.Info("cannot take a checkpoint after the failover", "err", err)
+	}
+}
