@@ -5,7 +5,7 @@
 // a few batches take. Clients that each wait for an answer before they ask again then form two
 // groups that take turns, and lose little. When CPU runs short, for whatever reason, work takes
 // longer and more is under way, so batches grow. Nothing measures the CPU, but a node that waits for
-// its disk while cores are idle would only lose by that, and gathers nothing.
+// its disk while cores are idle would only lose by that, and gathers nothing (journal/decisions/six-gigabytes.md).
 package batch
 
 import (

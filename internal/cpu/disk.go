@@ -6,7 +6,7 @@ import (
 )
 
 // A goroutine keeps its thread through a run of short waits for a disk, and the runtime then looks at the network only every 10 ms.
-// Those waits take no CPU, so FitThreads must be told of them (journal/decisions/cold-shard.md).
+// Those waits take no CPU, so FitThreads must be told of them (journal/decisions/six-gigabytes.md).
 const (
 	// A process that waits for more than diskShare of its time gets diskThreads more, since several chores may wait at once.
 	diskShare, diskThreads = 0.04, 2

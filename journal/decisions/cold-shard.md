@@ -1,7 +1,7 @@
 # The speed of a shard that is larger than its memory
 
 **Problem.** With 5.9 GB of data and 1.5 GB of memory, a write logged 26 kB, a replica's node took 35% of a core, and a backup, a copy and a move ran at 39 MB/s, 79 MB/s and 2,450 rows a second.
-[An earlier entry](large-shards.md) has the faults at that size. `dev bench --only cold` now [times such a shard](../../docs/bench.md#a-cold-shard).
+[An earlier entry](large-shards.md) has the faults at that size. `dev bench --only cold` now [times such a shard](../../docs/bench.md#a-cold-shard), and [a later entry](six-gigabytes.md) has that at 6 GB.
 
 Unless said otherwise, figures are of 3,050 MB of orders with 768 MB for each seat, and "before" is 6e0b1fb2. All three seats shared one virtual disk with other work, which kept it up to 90% busy.
 It wrote 1 to 1.9 GB/s in order, and took 0.26 ms for a scattered read. **Most are single runs, and old and new were not alternated.** Bytes and CPU time are the firmer figures.
