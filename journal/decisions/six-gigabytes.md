@@ -111,7 +111,7 @@ It yields only to a scrubbed seat, and so stayed for 24.6 s at 3 GB, and earlier
 | Option | Result |
 |---|---|
 | Yield to an unscrubbed seat after some seconds | A second or two at any size. But it breaks promise A13, and risks a stale page to save time. Not built |
-| **Replicas scrub with no pause while their primary says that it is slow** | Chosen: 11.8 s at 6 GB |
+| **Replicas scrub with no pause while their primary says that it is slow** | Chosen: under 6 s at 3 GB, and 11.8 s at 6 GB |
 
 That is about 500 MB/s, in one stream, so 47 GB would still take a minute and a half. The tests are `TestOnlyAFirstScrubThatASlowLeaderAwaitsIsUrgent` and `TestAnUrgentScrubDoesNotPause`.
 
