@@ -1,6 +1,6 @@
 # What stops a node at 260 µs a request
 
-**The target is missed.** At 4,220 requests a second on each of two shards, with a zone down, nodes' machines take 350 to 410 µs, much as [before](turns.md). This entry has a profile of the whole machine, kernel included, and what each part could give.
+**The target is missed.** At 4,220 requests a second on each of two shards, with a zone down, nodes' machines take 350 to 450 µs, much as [before](turns.md). This entry has a profile of the whole machine, kernel included, and what each part could give.
 The median checkout has not halved either. It passes the gate [once](settled-reads.md#what-a-sale-asks-of-the-gate), and the rest of its time is crossings and waits for a core.
 
 ## By process

@@ -92,8 +92,22 @@ The builds differ only by this entry's changes and [the outbox's writer](node-pr
 | A checkout | 65.9; 58.8; 44.3 | 71.5; 102.4; 51.1 |
 | **Only primaries' reads, 384 clients:** µs a request | 35; 34; 34 | 32; 31; 29 |
 
-So a primary's read is a third quicker, and nodes' CPU is the same or a little less. **A checkout is no quicker.** In a closed loop, the time that reads no longer wait is spent in checkouts.
-At 4,220 a second, the routers, the client and the proxy shared three cores, which were probably the limit, and probes pass through that proxy.
+At 4,220 a second, the routers, the client and the proxy shared three cores, which were probably the limit, and probes pass through that proxy. So that sale ran again with eight for those. The host withheld CPU from the first run of the earlier build.
+
+| Two shards, a zone down | Before | After |
+|---|---|---|
+| **4,220 a second each, on eight cores:** a primary's read | 17.7; 10.8; 12.4 | 7.3; 7.8; 8.2 |
+| A checkout | 27.9; 16.9; 19.3 | 16.0; 18.1; 19.2 |
+| µs a request | 581; 407; 417 | 443; 454; 420 |
+| **On four:** a primary's read | 825; 16.5; 16.6 | 10.8; 12.0; 11.4 |
+| A checkout | 879; 26.5; 26.3 | 26.4; 30.6; 28.7 |
+| µs a request | 404; 384; 391 | 382; 397; 399 |
+| **3,500 a second each, on five cores of a shared Intel machine:** a primary's read | 20.8; 15.1; 10.2 | 6.7; 6.4; 7.6 |
+| A checkout | 26.1; 20.7; 16.1 | 14.4; 13.0; 20.8 |
+| µs a request | 368; 350; 379 | 419; 416; 445 |
+
+So a primary's read is about a third quicker. **A checkout is not surely quicker, and on nearly full cores it is up to a sixth slower.** In a closed loop, the time that reads no longer wait is spent in checkouts.
+On full cores a request costs what it did. With cores to spare it costs up to a sixth more, probably since the gate's smaller crowd gathers less.
 
 **It brings more refusals in overload.** That closed loop had 261, 346 and no 40001s, against none. Three more runs on another machine had 1,789, 10 and 4, against none in one. Those were all a router's refusals of a shard that
 [fills a pool](../../docs/queues.md), and were retried. Probably the clients that used to wait at the gate now queue for the busier shard's writes, which then hold half the pool. That is not proved, and the routers' thresholds are unchanged.
