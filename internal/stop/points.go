@@ -7,6 +7,8 @@ type Point string
 
 // The points of a router, and then those of a node.
 const (
+	// BeforeRequest is when a session is about to send one to a shard.
+	BeforeRequest Point = "before-request"
 	// AfterPrepare is when all participants are prepared, and no commit has been proposed.
 	AfterPrepare Point = "after-prepare"
 	// AfterDecision is when the decision is durable, and no participant has been told.

@@ -13,15 +13,15 @@ import (
 var grammarText string
 
 var (
-	grammar     = parseGrammar()
+	grammar     = parseGrammar(grammarText)
 	nonterminal = regexp.MustCompile(`<[a-z_]+=?>`)
 	value       = regexp.MustCompile(`\?([0-9]+|'[^']*')`)
 	brackets    = regexp.MustCompile(`\([^()]*\)`)
 )
 
-func parseGrammar() map[string][]string {
+func parseGrammar(text string) map[string][]string {
 	rules, name := map[string][]string{}, ""
-	for line := range strings.Lines(grammarText) {
+	for line := range strings.Lines(text) {
 		choice, indented := strings.CutPrefix(strings.TrimSuffix(line, "\n"), "  ")
 		if !indented {
 			name = strings.TrimSuffix(choice, ":")
@@ -44,7 +44,8 @@ func isNumber(text string) bool {
 
 type generator struct {
 	*rand.Rand
-	same map[string]string
+	rules map[string][]string
+	same  map[string]string
 }
 
 func (g generator) expand(text string, depth int) string {
@@ -52,7 +53,7 @@ func (g generator) expand(text string, depth int) string {
 		if chosen, ok := g.same[name]; ok {
 			return chosen
 		}
-		choices := grammar[strings.Trim(name, "<=>")]
+		choices := g.rules[strings.Trim(name, "<=>")]
 		if depth > 7 {
 			choices = choices[:1]
 		}
@@ -66,19 +67,26 @@ func (g generator) expand(text string, depth int) string {
 
 // generate returns a statement of a rule, and a way to send it.
 func generate(random *rand.Rand, rule string) request {
-	text := generator{random, map[string]string{}}.expand("<"+rule+">", 0)
-	r := request{extended: random.IntN(3) > 0}
+	text := generator{random, grammar, map[string]string{}}.expand("<"+rule+">", 0)
+	extended := random.IntN(3) > 0
+	r := bind(text, func() bool { return extended && random.IntN(4) != 0 })
+	r.extended = extended
+	r.binary, r.inBlock = r.extended && random.IntN(2) == 0, random.IntN(4) == 0
+	if r.extended && !r.writes() && random.IntN(3) == 0 {
+		r.pageRows = 1 + random.Uint32N(8)
+	}
+	return r
+}
+
+// bind makes each value that a rule has marked into a parameter or a literal.
+func bind(text string, asParameter func() bool) (r request) {
 	r.sql = value.ReplaceAllStringFunc(text, func(literal string) string {
-		if !r.extended || random.IntN(4) == 0 {
+		if !asParameter() {
 			return literal[1:]
 		}
 		r.params = append(r.params, literal[1:])
 		return "$" + strconv.Itoa(len(r.params))
 	})
-	r.binary, r.inBlock = r.extended && random.IntN(2) == 0, random.IntN(4) == 0
-	if r.extended && !r.writes() && random.IntN(3) == 0 {
-		r.pageRows = 1 + random.Uint32N(8)
-	}
 	return r
 }
 

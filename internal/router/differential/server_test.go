@@ -143,12 +143,16 @@ func (c client) do(r request) answer {
 		}
 		return a
 	}
-	for _, m := range r.messages() {
+	return c.answerTo(r.messages(), r.ordered())
+}
+
+func (c client) answerTo(messages []pgproto3.FrontendMessage, ordered bool) answer {
+	for _, m := range messages {
 		c.conn.Frontend().Send(m)
 	}
 	require.NoError(c.t, c.conn.Frontend().Flush())
 	a := c.receive()
-	if !r.ordered() {
+	if !ordered {
 		slices.Sort(a.Rows)
 	}
 	return a

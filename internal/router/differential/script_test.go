@@ -1,0 +1,174 @@
+package differential
+
+import (
+	_ "embed"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"zoneproof/internal/stop"
+)
+
+var (
+	//go:embed testdata/scripts.txt
+	scriptsText string
+	//go:embed testdata/scripts.sql
+	scriptsSQL string
+
+	scriptRules = parseGrammar(scriptsText)
+	// pauses are where a router may be held. The first is passed most often.
+	pauses = []stop.Point{stop.BeforeRequest, stop.BeforeRequest, stop.BeforeRequest, stop.AfterPrepare, stop.AfterDecision, stop.AfterLookup}
+	// needsBlock has the rules that belong only inside a transaction block, or only outside.
+	needsBlock = map[string]bool{"end": true, "savepoint": true, "cursor": true, "begin": false, "race": false, "placing": false}
+)
+
+const (
+	sessions                  = 3
+	firstRows, firstFeatures  = 9, 5
+	stepsOfScript, drawnTypes = 150, 3
+)
+
+// script is a schema with its rows, and what some sessions then do in turn.
+type script struct {
+	Tables []string
+	// Rows has each table's, as lists of literals.
+	Rows  map[string][]string
+	Steps []step
+}
+
+// step is what one session sends before it waits for the answer.
+type step struct {
+	Rule    string
+	Session int `json:",omitempty"`
+	// SQL has several statements for a batch. Its marked values are parameters if it is Extended.
+	SQL      []string
+	Extended bool `json:",omitempty"`
+	// Data is for COPY.
+	Data string `json:",omitempty"`
+	// Race, if set, makes it a write with a query beside it.
+	Race *race `json:",omitempty"`
+	// Refused says that the cluster refused it when the script was kept.
+	Refused bool `json:",omitempty"`
+}
+
+// race holds a write or a query when it comes to a point for the Nth time, and runs the other meanwhile.
+type race struct {
+	Query      string
+	HoldsQuery bool `json:",omitempty"`
+	Point      stop.Point
+	Nth        int
+}
+
+// drawScript first draws the columns' types. A rule of a type has its literals, no two of which are equal.
+func drawScript(random *rand.Rand) script {
+	rules := maps.Clone(scriptRules)
+	var types []string
+	for name := range scriptRules {
+		if strings.HasPrefix(name, "type ") {
+			types = append(types, name)
+		}
+	}
+	slices.Sort(types)
+	for i := range drawnTypes {
+		name, column := types[random.IntN(len(types))], string(rune('x'+i))
+		rules["type_"+column] = []string{strings.TrimPrefix(name, "type ")}
+		for _, text := range rules[name] {
+			literal := "'" + text + "'"
+			rules[column] = append(rules[column], literal)
+			rules["csv_"+column] = append(rules["csv_"+column], `"`+strings.ReplaceAll(text, `"`, `""`)+`"`)
+			rules["equal"] = append(rules["equal"], column+" = ?"+literal)
+		}
+		rules[column] = append(rules[column], "NULL")
+	}
+	expand := func(text string) string { return generator{random, rules, map[string]string{}}.expand(text, 0) }
+
+	s := script{Rows: map[string][]string{}}
+	for _, table := range scriptRules["any_table"] {
+		s.Tables = append(s.Tables, strings.ReplaceAll(expand("<create>"), "TABLE_", table))
+		for k := range firstRows {
+			s.Rows[table] = append(s.Rows[table], expand(fmt.Sprintf("(%d, <small>, <x>, <y>, <z>)", k+1)))
+		}
+	}
+	for _, rule := range slices.Concat([]string{"<place_r>", "<place_q>", "<place_p>", "<place_log>"}, slices.Repeat([]string{"<feature>"}, firstFeatures)) {
+		s.Steps = append(s.Steps, step{Rule: strings.Trim(rule, "<>"), SQL: []string{expand(rule)}})
+	}
+	var inBlock [sessions]bool
+	for session := range sessions {
+		for _, sql := range scriptRules["prepare"] {
+			s.Steps = append(s.Steps, step{Rule: "prepare", Session: session, SQL: []string{expand(sql)}})
+		}
+	}
+	for session := 0; len(s.Steps) < stepsOfScript; {
+		if random.IntN(3) == 0 {
+			session = random.IntN(sessions)
+		}
+		st := drawStep(random, session, expand)
+		if needed, matters := needsBlock[st.Rule]; !matters || needed == inBlock[session] {
+			s.Steps = append(s.Steps, st)
+			inBlock[session] = st.Rule == "begin" || inBlock[session] && st.Rule != "end"
+		}
+	}
+	return s
+}
+
+func drawStep(random *rand.Rand, session int, expand func(string) string) step {
+	rule := scriptRules["step"][random.IntN(len(scriptRules["step"]))]
+	st := step{Rule: strings.Trim(rule, "<>"), Session: session, SQL: strings.Split(expand(rule), " | "), Extended: random.IntN(2) == 0}
+	switch st.Rule {
+	case "copy":
+		st.SQL, st.Data, st.Extended = st.SQL[:1], strings.Join(st.SQL[1:], "\n"), false
+	case "race":
+		st.Race = &race{Query: st.SQL[1], HoldsQuery: random.IntN(2) == 0, Point: pauses[random.IntN(len(pauses))]}
+		if st.SQL = st.SQL[:1]; st.Race.Point == stop.BeforeRequest {
+			st.Race.Nth = random.IntN(1 + random.IntN(9))
+		}
+	case "feature", "prepared", "cursor":
+		st.Extended = false
+	}
+	return st
+}
+
+func (st step) messages() (all []pgproto3.FrontendMessage) {
+	if !st.Extended {
+		all = bind(strings.Join(st.SQL, "; "), func() bool { return false }).messages()
+		if st.Data != "" {
+			all = append(all, &pgproto3.CopyData{Data: []byte(st.Data + "\n")}, &pgproto3.CopyDone{})
+		}
+		return all
+	}
+	for _, sql := range st.SQL {
+		r := bind(sql, func() bool { return true })
+		r.extended = true
+		one := r.messages()
+		all = append(append(all, one[:len(one)-1]...), &pgproto3.Close{ObjectType: 'P', Name: "p"})
+	}
+	return append(all, &pgproto3.Sync{})
+}
+
+func (st step) ordered() bool { return len(st.SQL) == 1 && request{sql: st.SQL[0]}.ordered() }
+
+// places says that only a cluster can run it.
+func (st step) places() bool { return strings.Contains(st.SQL[0], "zoneproof.") }
+
+// onlyReads says that its answer can make no difference to a later one.
+func (st step) onlyReads() bool { return st.Rule == "query" }
+
+func (s script) String() string {
+	var text strings.Builder
+	fmt.Fprintln(&text, strings.Join(s.Tables, ";\n"))
+	for _, st := range s.Steps {
+		fmt.Fprintf(&text, "%d %q", st.Session, st.SQL)
+		if st.Extended {
+			text.WriteString(" extended")
+		}
+		if st.Race != nil {
+			fmt.Fprintf(&text, " beside %+v", *st.Race)
+		}
+		fmt.Fprintln(&text, "", st.Data)
+	}
+	return text.String()
+}

@@ -1,0 +1,75 @@
+package differential
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	scripts = flag.Int("scripts", 4, "how many scripts to generate, each from the next seed")
+	keep    = flag.Bool("keep", false, "add each script that goes wrong to "+corpus)
+)
+
+const corpus = "testdata/corpus"
+
+func TestGeneratedScripts(t *testing.T) {
+	t.Parallel()
+	j, total := newJury(t), tally{counts: map[string]map[string]int{}}
+	for n := range uint64(*scripts) {
+		s := drawScript(rand.New(rand.NewPCG(*seed+n, 0)))
+		v := j.hear(s)
+		for i, outcome := range v.outcomes {
+			if total.add(s.Steps[i].Rule, outcome); *refusals && outcome == refused {
+				t.Log(s.Steps[i].SQL)
+			}
+		}
+		if v.complaint == "" {
+			continue
+		}
+		s, v = j.shrink(s, v)
+		t.Errorf("seed %d:\n%s%s", *seed+n, s, v.complaint)
+		if *keep {
+			text, err := json.MarshalIndent(s, "", " ")
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%d.json", corpus, *seed+n), text, 0o644))
+		}
+	}
+	for _, rule := range slices.Sorted(maps.Keys(total.counts)) {
+		t.Logf("%-9s %v", rule, total.counts[rule])
+	}
+	for _, rule := range scriptRules["step"] {
+		assert.NotZero(t, total.counts[strings.Trim(rule, "<>")][same], "no %s was compared", rule)
+	}
+}
+
+// Each once went wrong. A fix may refuse its last step, and no other.
+func TestKeptScripts(t *testing.T) {
+	t.Parallel()
+	files, err := filepath.Glob(corpus + "/*.json")
+	require.NoError(t, err)
+	require.NotEmpty(t, files)
+	j := newJury(t)
+	for _, file := range files {
+		var s script
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(text, &s), file)
+		v := j.hear(s)
+		assert.Empty(t, v.complaint, "%s:\n%s", file, s)
+		assert.Len(t, v.outcomes, len(s.Steps), file)
+		for i, outcome := range v.outcomes {
+			assert.False(t, outcome == refused && !s.Steps[i].Refused && i < len(s.Steps)-1, "%s: %q is refused", file, s.Steps[i].SQL)
+		}
+	}
+}
