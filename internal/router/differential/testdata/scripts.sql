@@ -7,7 +7,7 @@ CREATE DOMAIN email AS citext CHECK (VALUE ~ '@');
 CREATE DOMAIN code AS char(2);
 CREATE DOMAIN tags AS text[];
 CREATE FUNCTION kind(anyelement) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN pg_typeof($1); END';
-CREATE FUNCTION itself(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION itself(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
 CREATE FUNCTION tenant() RETURNS text STABLE LANGUAGE sql AS $$ SELECT current_setting('app.tenant', true) $$;
 CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
 
