@@ -144,7 +144,7 @@ func (st step) messages() (all []pgproto3.FrontendMessage) {
 		r := bind(sql, func() bool { return true })
 		r.extended = true
 		one := r.messages()
-		all = append(append(all, one[:len(one)-1]...), &pgproto3.Close{ObjectType: 'P', Name: "p"})
+		all = append(append(all, &pgproto3.Close{ObjectType: 'P', Name: "p"}), one[:len(one)-1]...)
 	}
 	return append(all, &pgproto3.Sync{})
 }
