@@ -62,6 +62,9 @@ const (
 	wrong      = "wrong"
 )
 
+// tableInUse is PostgreSQL's error for DDL under an open cursor, which a spooled one doesn't raise.
+const tableInUse = "55006"
+
 // verdict has the outcomes of a script's steps, up to one that was wrong or left the rows open.
 type verdict struct {
 	outcomes []string
@@ -158,11 +161,10 @@ func (h *sitting) judge(p panel, st step, got answer) string {
 	}
 	want := p[1].send(st)
 	switch {
-	case !want.equals(p[2].send(st)) || want.Code == "0A000":
-		if st.onlyReads() && p[0].conn.TxStatus() == p[1].conn.TxStatus() && p[0].conn.TxStatus() == p[2].conn.TxStatus() {
-			return unsettled
+	case !want.equals(p[2].send(st)), want.Code == "0A000", want.Code == tableInUse && got.err == nil:
+		if p[0].conn.TxStatus() != p[1].conn.TxStatus() || p[0].conn.TxStatus() != p[2].conn.TxStatus() {
+			p.send(step{SQL: []string{"ROLLBACK"}})
 		}
-		p.send(step{SQL: []string{"ROLLBACK"}})
 		return unsettled
 	case !want.equals(got) || p[0].conn.TxStatus() != p[1].conn.TxStatus():
 		h.complaint = fmt.Sprintf("%q\nwant %+v\ngot  %+v", st.SQL, want, got)
