@@ -219,7 +219,7 @@ func (h *sitting) overlap(r *race, held, other func()) {
 		held()
 	}()
 	hold, err := listener.Accept()
-	for n := 0; n < r.Nth && err == nil; n++ {
+	for n := 0; n < r.N && err == nil; n++ {
 		_ = hold.Close()
 		hold, err = listener.Accept()
 	}

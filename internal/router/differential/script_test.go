@@ -20,8 +20,12 @@ var (
 	scriptsSQL string
 
 	scriptRules = parseGrammar(scriptsText)
-	// pauses are where a router may be held. The first is passed most often.
-	pauses = []stop.Point{stop.BeforeRequest, stop.BeforeRequest, stop.BeforeRequest, stop.AfterPrepare, stop.AfterDecision, stop.AfterLookup}
+	// pauses are where a router may be held, each with its greatest N.
+	pauses = []race{
+		{HoldsQuery: true, Point: stop.BeforeRequest, N: 2}, {HoldsQuery: true, Point: stop.BeforeRequest, N: 2},
+		{HoldsQuery: true, Point: stop.BeforeRequest, N: 8}, {HoldsQuery: true, Point: stop.AfterLookup},
+		{Point: stop.BeforeRequest, N: 8}, {Point: stop.AfterPrepare}, {Point: stop.AfterDecision},
+	}
 	// needsBlock has the rules that belong only inside a transaction block, or only outside.
 	needsBlock = map[string]bool{"end": true, "savepoint": true, "cursor": true, "begin": false, "race": false, "placing": false}
 )
@@ -55,12 +59,12 @@ type step struct {
 	Refused bool `json:",omitempty"`
 }
 
-// race holds a write or a query when it comes to a point for the Nth time, and runs the other meanwhile.
+// race holds a write or a query when it comes to a point that it has passed N times, and runs the other meanwhile.
 type race struct {
 	Query      string
 	HoldsQuery bool `json:",omitempty"`
 	Point      stop.Point
-	Nth        int
+	N          int
 }
 
 // drawScript first draws the columns' types. A rule of a type has its literals, no two of which are equal.
@@ -106,7 +110,7 @@ func drawScript(random *rand.Rand) script {
 		if random.IntN(3) == 0 {
 			session = random.IntN(sessions)
 		}
-		st := drawStep(random, session, expand)
+		st := drawStep(random, session, rules)
 		if needed, matters := needsBlock[st.Rule]; !matters || needed == inBlock[session] {
 			s.Steps = append(s.Steps, st)
 			inBlock[session] = st.Rule == "begin" || inBlock[session] && st.Rule != "end"
@@ -115,17 +119,22 @@ func drawScript(random *rand.Rand) script {
 	return s
 }
 
-func drawStep(random *rand.Rand, session int, expand func(string) string) step {
-	rule := scriptRules["step"][random.IntN(len(scriptRules["step"]))]
-	st := step{Rule: strings.Trim(rule, "<>"), Session: session, SQL: strings.Split(expand(rule), " | "), Extended: random.IntN(2) == 0}
+func drawStep(random *rand.Rand, session int, rules map[string][]string) step {
+	rule := rules["step"][random.IntN(len(rules["step"]))]
+	if rule == "<race>" { // whose two sides should meet
+		rules = maps.Clone(rules)
+		one := []string{rules["table"][random.IntN(len(rules["table"]))]}
+		rules["table"], rules["target"], rules["relation"] = one, one, append(slices.Repeat(one, 3), "<any_table>")
+	}
+	text := generator{random, rules, map[string]string{}}.expand(rule, 0)
+	st := step{Rule: strings.Trim(rule, "<>"), Session: session, SQL: strings.Split(text, " | "), Extended: random.IntN(2) == 0}
 	switch st.Rule {
 	case "copy":
 		st.SQL, st.Data, st.Extended = st.SQL[:1], strings.Join(st.SQL[1:], "\n"), false
 	case "race":
-		st.Race = &race{Query: st.SQL[1], HoldsQuery: random.IntN(2) == 0, Point: pauses[random.IntN(len(pauses))]}
-		if st.SQL = st.SQL[:1]; st.Race.Point == stop.BeforeRequest {
-			st.Race.Nth = random.IntN(1 + random.IntN(9))
-		}
+		r := pauses[random.IntN(len(pauses))]
+		r.Query, r.N = st.SQL[1], r.N-random.IntN(max(r.N, 1))
+		st.SQL, st.Race = st.SQL[:1], &r
 	case "feature", "prepared", "cursor":
 		st.Extended = false
 	}
