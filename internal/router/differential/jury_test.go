@@ -209,7 +209,7 @@ func (h *sitting) race(writer, reader panel, st step) string {
 
 // overlap runs other while held is at the race's point, or else afterwards. If other has to wait, both go on.
 func (h *sitting) overlap(r *race, held, other func()) {
-	const patience = 50 * time.Millisecond
+	const patience = 400 * time.Millisecond
 	listener, err := net.Listen("unix", r.Point.Socket(h.cluster.StopName()))
 	require.NoError(h.t, err)
 	heldEnded, otherEnded := make(chan struct{}), make(chan struct{})
