@@ -53,7 +53,7 @@ func TestGeneratedScripts(t *testing.T) {
 	}
 }
 
-// Each once went wrong. A fix may refuse its last step, and no other.
+// Each once went wrong, or does if a check is removed. A fix may refuse its last step, and no other.
 func TestKeptScripts(t *testing.T) {
 	t.Parallel()
 	files, err := filepath.Glob(corpus + "/*.json")
