@@ -249,10 +249,10 @@ func (p panel) send(st step) {
 
 func (c client) send(st step) answer { return c.answerTo(st.messages(), st.ordered()) }
 
-// equals allows either of two errors that rows can raise, since the order in which those are met is open.
+// equals allows either of two errors that rows and their locks can raise, since the order in which those are met is open.
 func (a answer) equals(b answer) bool {
 	byRow := func(code string) bool {
-		return slices.ContainsFunc([]string{"21", "22", "23", "42501", "44", "P0"}, func(class string) bool { return strings.HasPrefix(code, class) })
+		return slices.ContainsFunc([]string{"21", "22", "23", "42501", "44", "55P03", "P0"}, func(class string) bool { return strings.HasPrefix(code, class) })
 	}
 	a.err, b.err = nil, nil
 	return byRow(a.Code) && byRow(b.Code) || assert.ObjectsAreEqual(a, b)
