@@ -116,7 +116,7 @@ func TestAClusterGrowsIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T
 	var losses controltest.Losses
 	report := controltest.DuringSale(t, []string{url}, func(onsale.Sale) {
 		growToThree(t, s)
-		addMachine(s, 1, 9, 0, "--router")
+		added := addMachine(s, 1, 9, 0, "--router")
 		require.Eventually(t, func() bool { return sessions("router:3") > 0 }, controltest.Patience, tick, "the door uses the new router")
 		s.Await("every shard is whole", controltest.Whole)
 
@@ -156,9 +156,9 @@ func TestAClusterGrowsIsRebuiltAtNewAddressesAndOutlastsTheNextLoss(t *testing.T
 			requireWritable(t, url)
 		})
 
-		t.Log("the routers that were added are enough")
+		t.Log("the rebuilt zone's router is enough")
 		losses.Around(func() {
-			s.Lose(s.Machine(1, controltest.RouterMachine))
+			s.Lose(s.Machine(1, controltest.RouterMachine), added)
 			requireWritable(t, url)
 		})
 	})
@@ -185,8 +185,14 @@ func requireWritable(t *testing.T, url string) {
 
 func TestAReplacedInstanceStops(t *testing.T) {
 	t.Parallel()
+	t.Run("the active one", func(t *testing.T) { replaceInstance(t, 0) })
+	t.Run("a standby", func(t *testing.T) { replaceInstance(t, 1) })
+}
+
+func replaceInstance(t *testing.T, zonesAfterActive int) {
+	t.Parallel()
 	s := controltest.Start(t, controltest.Options{Shards: 1})
-	zone := slices.Index(controls, s.Await("one is active", controltest.Whole).Instance)
+	zone := (slices.Index(controls, s.Await("one is active", controltest.Whole).Instance) + zonesAfterActive) % len(controls)
 	log := s.LogPath(controls[zone])
 	addMachine(s, topology.Zone(zone), 9, 0, "--control")
 	s.Await("the status misses its member", func(status *api.Status) bool {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,9 +22,12 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/dev/proctree"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 const shards, routers = 2, 3
+
+const loneShard = "--shards=1"
 
 // Each release is built from its own commit, and writes a cluster that this build must then open.
 func TestThisBuildOpensTheDataOfEachRelease(t *testing.T) {
@@ -96,8 +100,9 @@ func (c *cluster) up(flags ...string) {
 	_, err = fmt.Fscanln(urls, new(string)) // they are printed once it is ready
 	require.NoError(c.t, err)
 	c.urls = c.status().URLs
-	for _, shard := range c.shards() {
-		require.True(c.t, shard == nil || shard.Whole(), shard) // flags may ask for fewer
+	started := c.shards()
+	for _, shard := range started[:terse.Choose(slices.Contains(flags, loneShard), 1, shards)] {
+		require.True(c.t, shard != nil && shard.Whole(), shard)
 	}
 	c.connect(0)
 }

@@ -13,7 +13,7 @@ func TestThePreviousReleasesClusterOfOneShardGrows(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
 	u, current := newUpgrade(t, binaryOf(t, releases[len(releases)-1].commit)), devtest.Binary(t)
-	u.up("--shards", "1", "--services=false")
+	u.up(loneShard, "--services=false")
 	u.connect(0)
 	for _, sql := range []string{
 		"CREATE TABLE halls (id serial PRIMARY KEY)", "SELECT zoneproof.reference_table('halls')", "INSERT INTO halls DEFAULT VALUES",
@@ -29,7 +29,7 @@ func TestThePreviousReleasesClusterOfOneShardGrows(t *testing.T) {
 
 	u.down()
 	u.install(current)
-	u.up("--shards", "1", "--services=false")
+	u.up(loneShard, "--services=false")
 	run(t, u.binary, "dev", "add-shard", "--dir", u.dir, "--max-hold", "5s")
 	run(t, u.binary, "split", "--url", u.urls[0], "--shard", "0", "--to", "1", "--max-hold", "5s")
 	u.connect(1)

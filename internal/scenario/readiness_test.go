@@ -35,13 +35,13 @@ func TestABusyShardsFailoverUsesWhatItsReplicasMadeReady(t *testing.T) {
 	behind := s.b
 	blank := awaitBlank(s, behind)
 	s.Pause(behind.Name)
-	s.Cut(behind.Name)
-	s.insert(20_000)
+	s.leaveBehind(behind, 20_000) // more than an early transfer carries
 	s.Kill(s.p.Name)
 	s.Resume(behind.Name)
-	s.Heal(behind.Name)
 	s.insert(1)
+	require.Equal(t, s.a.Name, s.Primary(0).Name)
 	requireCrossed(s, behind, blank)
+	s.Heal(s.p.Name) // only now, since the cut holds the WAL that the seat lacked
 	s.Kill(behind.Name)
 	s.Start(s.p.Name, behind.Name)
 	s.requireRecovery()
