@@ -19,17 +19,9 @@ var relayed atomic.Int64
 // NoteWAL counts bytes that a relay carries.
 func NoteWAL(bytes int) { relayed.Add(int64(bytes)) }
 
-// bulkFit is for how many more samples the threads are kept.
-type bulkFit int
+type bulkFit struct{ loan loan }
 
 // next takes the bytes a second, and returns how many threads to add.
 func (f *bulkFit) next(rate float64) int {
-	if rate > bulkRate {
-		*f = bulkFit(bulkSamples)
-	}
-	if *f == 0 {
-		return 0
-	}
-	*f--
-	return bulkThreads
+	return f.loan.next(rate > bulkRate, bulkThreads, bulkSamples)
 }

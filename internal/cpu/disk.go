@@ -29,18 +29,11 @@ func NoteDiskWait(began time.Time) { diskWaits.Add(int64(time.Since(began))) }
 
 type diskFit struct {
 	share float64
-	// kept is for how many more samples the threads are.
-	kept int
+	loan  loan
 }
 
 // next takes the share of the time that was spent in such work, and returns how many threads to add.
 func (f *diskFit) next(share float64) int {
-	if f.share += (share - f.share) / diskSmoothing; f.share > diskShare {
-		f.kept = diskSamples
-	}
-	if f.kept == 0 {
-		return 0
-	}
-	f.kept--
-	return diskThreads
+	f.share += (share - f.share) / diskSmoothing
+	return f.loan.next(f.share > diskShare, diskThreads, diskSamples)
 }

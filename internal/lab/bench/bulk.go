@@ -17,15 +17,7 @@ func (t *trial) besideBulk(ctx context.Context) error {
 	if t.side == Peer {
 		return t.sellBesideBulk(ctx)
 	}
-	before, err := t.ours.epochs(ctx)
-	if err := cmp.Or(err, t.sellBesideBulk(ctx)); err != nil {
-		return err
-	}
-	after, err := t.ours.epochs(ctx)
-	if err == nil {
-		t.note(falseAlarms, float64(after-before))
-	}
-	return err
+	return t.countFalseAlarms(ctx, func() error { return t.sellBesideBulk(ctx) })
 }
 
 func (t *trial) sellBesideBulk(ctx context.Context) error {

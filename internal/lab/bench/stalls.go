@@ -200,16 +200,26 @@ func (t *trial) calm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return t.countFalseAlarms(ctx, func() error {
+		for left := t.Duration; left > 0; left -= longestSale {
+			m, err := t.measure(ctx, min(left, longestSale), config)
+			if err != nil {
+				return err
+			}
+			t.report(fmt.Sprint(config.Rate, " offered"), m)
+		}
+		return nil
+	})
+}
+
+// countFalseAlarms notes the elections during some work that has no fault.
+func (t *trial) countFalseAlarms(ctx context.Context, work func() error) error {
 	before, err := t.ours.epochs(ctx)
 	if err != nil {
 		return err
 	}
-	for left := t.Duration; left > 0; left -= longestSale {
-		m, err := t.measure(ctx, min(left, longestSale), config)
-		if err != nil {
-			return err
-		}
-		t.report(fmt.Sprint(config.Rate, " offered"), m)
+	if err := work(); err != nil {
+		return err
 	}
 	after, err := t.ours.epochs(ctx)
 	if err == nil {
