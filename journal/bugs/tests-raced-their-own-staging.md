@@ -11,6 +11,7 @@
 | `TestFrontDoor` | A stall of 60 ms on top of the equal delay is silence, for which a router is rightly unready. And a sleep stood for a statement's start. | That answer alone gets the step another try, up to five. The cancel waits for its statement. |
 | Any cluster | Its routers found their ports taken after the check that they were free, probably by a cluster that had drawn the same addresses. | Each test claims its block of addresses. |
 | `TestAPausedStatement`, and the pause before triggers | A lock's holder could be rolled back as idle, and a backend says that it has paused just before it waits. Neither was seen. | The holder has no idle limit, and the test waits for the lock. |
+| `TestABusyShardsFailoverUsesWhatItsReplicasMadeReady` | A cut holds data, and healing it gave the lagging seat all of the dead primary's WAL. That seat once won the election, and so crossed no fork. | That link stays cut until the seat has crossed, and the other seat must lead. |
 
 The first two failures left no logs, so their causes are those that gave such a failure when staged.
 

@@ -59,3 +59,26 @@ These too are **a model's judgement**, of changes up to 4ef70bc6 that it did not
 | [39](wide-transactions.md) | No gap found in how snapshots are taken and required. A failover amid such a transaction was not tried |
 
 **G4** now allows an entry to be in the outbox, for an asynchronous index only. **B6** and **H25** promise more, and **B9** is new.
+
+## From 5d5f9f6d on
+
+These are again **a model's judgement**, of changes up to dbbd13f2 that it did not write. It read every changed line of the existing tests and their harnesses, and ran only those that it then changed. It did not check the new proofs.
+
+**No fault test had its limits, timing or seed eased, and none was deleted.** Three had their workloads changed, and come first.
+
+| Change | Verdict |
+|---|---|
+| `TestAReplacedInstanceStops` replaces the active instance | No test then replaced a standby. **Restored:** it does both |
+| The rebuilt zone's test first grows from one shard, and adds a router in zone b | Stricter: it allows no error outside a loss, and reboots with no control plane. But that router could serve its last step, which was to prove the rebuilt zone's. **Restored:** it is lost too |
+| `TestAConsumerThatResumes…` begins with one shard | Stricter. Its second round adds a third shard, as before |
+| The releases' `up` accepted a missing shard | **Weaker** for every test there, so a restore could have lacked one. **Restored:** only a cluster that asks for one shard may |
+| The topology's test no longer refuses a lone shard's growth | On purpose, but nothing then validated that topology. **Restored** |
+| Joins, lost joins and restores also run from one shard | Stricter. A lost join must now also put its reference table in doubt |
+| `trust_test.go`, `classify_test.go`: two stored settings left the forbidden list | On purpose. They must still be refused in code, and three others took their place |
+| `TestAShardJoins` compares `db_role_settings()` | Stricter. That includes the catalog's rows |
+| `TestADefaultNamesOneObjectOnEveryShard` | Stricter. An expected failure became 16 refusals |
+| A link looks for losses only every eighth write; a long text is remembered by its digest | On purpose, and the verdicts are the same. A quiet link notices a loss later |
+| `TestASeatThatLacksAnExtension` first makes a domain | As strict. That keeps `earthdistance` on the operator's list |
+| The cold experiment's peer has 2 GB of `max_wal_size`, not 24 | It now checkpoints more often, which favours zoneproof. It still has four times ours |
+| `awaitJudge` and `listMachine` wait for more; `stopSenders` moved; the simulation ignores a retry's notice; the door's rig; changed signatures | As strict. The simulation has no queues, so it doesn't check a retry's place |
+| The same model's change to `TestABusyShardsFailoverUsesWhatItsReplicasMadeReady` | [Its staging raced](../bugs/tests-raced-their-own-staging.md). No assertion changed, and one was added. No second reader has checked it |

@@ -535,7 +535,7 @@ E10 asks that of a router which hears no node of another zone for 500 ms.
 
 ## A twelfth tester's check, on release 0.3.0
 
-A model that wrote none of the product checked 253 promises, from a list that a reviewer had drawn from the brief and the manual. **80 held, 97 were broken, and 76 were not checked.**
+A model that wrote none of the product checked 253 promises, from a list that another had drawn from the requirements and the manual. **80 held, 97 were broken, and 76 were not checked.**
 "Broken" rests on one of its seven new bugs, or on a known bug's script that it ran again. All ran on 4 overloaded cores.
 
 | Faults | Transactions | Result |
