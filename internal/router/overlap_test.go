@@ -212,6 +212,7 @@ func testOverlappedSerials(w twins) {
 	w.query("COMMIT")
 	w.batch("an error", batchOf("INSERT INTO serials (k, n) VALUES ($1, 20 - $1) RETURNING k"))
 	w.batch("alone", batchOf("INSERT INTO serials (k, n) VALUES ($1, $2) RETURNING k", 2))
+	w.batch("in brackets", batchOf("INSERT INTO serials (k, n) (VALUES ($1, $2)) RETURNING k", 3))
 	w.query("SELECT k, n FROM serials ORDER BY id")
 	w.query("SELECT k, n FROM serials ORDER BY other")
 	w.query("SELECT count(DISTINCT at), count(DISTINCT id) FROM serials")

@@ -55,7 +55,7 @@ func (p *Plan) OnlySelects() bool {
 }
 
 // namedRowsOf takes a finished plan, and returns nil unless its statement is such a one.
-func namedRowsOf(n naming.Names, p *Plan, node *pg.Node) *NamedRows {
+func namedRowsOf(n naming.Names, p *Plan, sql string, node *pg.Node) *NamedRows {
 	if p.Kind != Query || !p.Effects.Within(overlapsWrites) || p.Settings != nil || p.Conflict != nil {
 		return nil
 	}
@@ -72,7 +72,7 @@ func namedRowsOf(n naming.Names, p *Plan, node *pg.Node) *NamedRows {
 		from := stmt.GetFromClause()
 		named = p.OnlySelects() && len(from) == 1 && w.noteTable(n, from[0].GetRangeVar(), stmt.GetWithClause()) && w.noteEqualities(stmt.GetWhereClause())
 	}
-	if !named || p.Has(effect.Draws) && w.Serials == nil || ast.HasSubquery(node) {
+	if !named || p.Has(effect.Draws) && (w.Serials == nil || !layoutOfInsert(sql).found()) || ast.HasSubquery(node) {
 		return nil
 	}
 	return w

@@ -89,7 +89,7 @@ func (p *Planner) build(scope Scope, s *Statement) (plan *Plan, err error) {
 		case 1:
 			names := naming.New(p.cache.indexOf(scope.Catalog), scope)
 			if plan, err = classify(names, s, tree[0].GetStmt()); err == nil && plan.Has(effect.KeyParams) {
-				plan.NamedRows = namedRowsOf(names, plan, tree[0].GetStmt())
+				plan.NamedRows = namedRowsOf(names, plan, s.SQL, tree[0].GetStmt())
 			}
 		default:
 			err = parser.ErrSeveralCommands
