@@ -9,6 +9,8 @@ import (
 type Tap struct {
 	// Earlier, if set, is shown the same log since before this one was, though perhaps later.
 	Earlier *Tap
+	// Held is where the log ended before this one was shown any of it. Earlier's calm counts only once one of them has got there.
+	Held LSN
 
 	mu    sync.Mutex
 	last  LSN
@@ -62,7 +64,11 @@ func (t *Tap) calm() time.Duration {
 	}
 	known := time.Since(t.gap)
 	if t.Earlier != nil && t.resumed != 0 {
-		known = max(known, t.Earlier.calmUpTo(t.resumed))
+		end := t.resumed
+		if t.last < t.Held {
+			end = max(end, t.Held)
+		}
+		known = max(known, t.Earlier.calmUpTo(end))
 	}
 	return min(known, time.Since(t.stirred))
 }

@@ -43,3 +43,26 @@ func TestCalmOutlastsAFailoverOnlyIfNoRecordWasMissed(t *testing.T) {
 		})
 	}
 }
+
+// A replica that follows anew is sent its last segment again, and PostgreSQL may show all of that already.
+func TestCalmWaitsForTheRecordsThatWereHeld(t *testing.T) {
+	record := func(n LSN) *Record { return &Record{Start: 64 * n, End: 64 * (n + 1)} }
+	for _, earlierGetsThere := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			earlier := new(Tap)
+			earlier.Show(record(1))
+			earlier.Show(record(2))
+			time.Sleep(time.Minute)
+			tap := &Tap{Earlier: earlier, Held: record(3).End}
+			tap.Show(record(1))
+			tap.Show(record(2))
+			require.Zero(t, tap.Calm(), "the last record may be a commit")
+			if earlierGetsThere {
+				earlier.Show(record(3))
+			} else {
+				tap.Show(record(3))
+			}
+			require.Equal(t, time.Minute, tap.Calm())
+		})
+	}
+}

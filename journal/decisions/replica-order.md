@@ -41,6 +41,7 @@ Those holds delay commits. On a fleet some shard is always failing over.
 
 **Now.** The ledger reads the seat's own log through all epochs, so its calm is broken only by a rewind, a copy or WAL that it can't read. A new primary starts from that, since it commits no part before it has an order.
 A replica's relay sees the records from some position on, before PostgreSQL does. Once the ledger has read up to there, the two have seen all between them, and the lesser of their calms counts. The ledger sees a record late, which only shortens its calm.
+One of them must also have reached the end of the log that the seat held already. A replica that follows anew in one epoch is sent its last segment again, and can be fresh before that has all come.
 A statement also takes its snapshots once more if a seat's epoch ended under the first.
 
 12 shards on eight cores, 2,400 requests a second, and ten switchovers in 12 s. Six runs each, alternately:
