@@ -26,3 +26,22 @@ What held:
 | DDL in code, materialized views, `WITH ... DELETE` | About 200 statements, after which shards' dumps were compared; refreshes read on replicas; both kinds of dump, a load and an added shard |
 
 Not tried: pgx, vouches and restores, release 0.3.1 beside this one, pgvector, and the order of notifications on shards other than 0.
+
+## The newest proofs
+
+This is **a model's work and judgement**. It wrote none of these changes. It read each proof against its code, at dbbd13f2.
+
+**Found, by reading.** A replica that followed anew in one epoch took the [ledger's calm](replica-order.md#calm-outlasts-a-failover) as soon as the two had met, at the start of its last segment. Neither had then seen that segment's end,
+which PostgreSQL could show. So a read could have seen half of a commit, until the ledger or the relay got there. `TestCalmWaitsForTheRecordsThatWereHeld` shows that of the two taps, and it is fixed. It was not staged on a cluster.
+
+**[Settled reads](settled-reads.md) held.** 55 pairs of a write and a read were tried on one shard and on two. With the walsenders stopped, the write committed, and the read came both alone and in a block that had read another key.
+No read showed the commit early. Ten pairs were refused on one shard, and 16 on two.
+
+| | Tried |
+|---|---|
+| Writes that reach another key | Cascades and `SET NULL`, within a table, in chains and from another shard. `ON CONFLICT` on another column, `MERGE`, a trigger that sets the key, and updates of a key. Default, rounded and padded keys |
+| Writes with no key | `INSERT ... SELECT`, a lookup, a cursor, `TRUNCATE` and `COMMENT`. Reference and unsharded tables |
+| Reads beyond their key | Joins, subqueries, lookups, merged and scattered reads, a collation that ignores case, an inheritance parent and `table_to_xml` |
+
+Commits on both shards waited there at their prepare, so the end of a part was only read. So were cached and grouped reads, overlapped pipelines, moves, cancelled commits, the footprints of release 0.3.1, probes for catalogs, evictions and positions,
+the lone replica's lease, held reads, a retry's place, moves with no eviction, and a winner's kept replay. No fault was found in those.
