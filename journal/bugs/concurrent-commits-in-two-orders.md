@@ -2,8 +2,6 @@
 
 **What remains is a [stated limit](../../docs/promises.md#p3-replica-reads-are-at-most-5-s-stale).** [The review](../decisions/limits-or-bugs.md) says why.
 
-**Open.**
-
 **Found by** a review of release 0.3.0's documented limits.
 
 **How it shows.** A primary shows only the second of two overlapping commits, while a replica or the change stream has the first one first. Neither commit has seen the other, and no acknowledgement is contradicted.
