@@ -9,4 +9,9 @@ A default, check, index, policy or trigger that casts a number instead is refuse
 
 An unsharded table is not spared: it may be sharded later, and the name always serves.
 
-**Test.** `TestADefaultNamesOneObjectOnEveryShard`, with 16 forms.
+A lone shard takes such DDL. Its second shard was given the number too, so the join now names those definitions and stops.
+
+**Still open.** A number that becomes an object in another way passes: as a function's result, through `regclassin`, in an expression that also reads a column (`CASE WHEN k > 0 THEN 16999 END`), or in `ALTER ... TYPE regclass USING`.
+So does a comparison with `tableoid` or with a `bigint`, and an argument of type `oid`. No pattern of a tree can find them all. The shard would have to refuse the cast as it runs.
+
+**Tests.** `TestADefaultNamesOneObjectOnEveryShard`, with 18 forms and one that is expected to fail, and `TestAClusterOfOneShardGrows`.

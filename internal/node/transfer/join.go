@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/holds"
@@ -145,6 +146,9 @@ func (p *joinPart) answer(node JoinNode, rows *holds.Holds, call *wire.JoinCall)
 	return answer, err
 }
 
+const numberedSQL = "SELECT coalesce(string_agg(DISTINCT pg_describe_object(class, object, 0), ', '), '') FROM " + catalog.StoredExpressions +
+	" WHERE object >= 16384 AND " + catalog.KeepsNumber
+
 // begin has the new shard prove that it has not joined, since it will run a router's scripts.
 func (p *joinPart) begin(node JoinNode, call *wire.JoinCall) (version string, err error) {
 	p.conn, err = node.Connect(p.life, settings)
@@ -161,6 +165,13 @@ func (p *joinPart) begin(node JoinNode, call *wire.JoinCall) (version string, er
 	version, err = p.value(p.life, fmt.Sprintf("BEGIN; SELECT zoneproof.admit_shard(%d, %t)", call.Shard, call.Again))
 	if err != nil || call.Again {
 		return version, err
+	}
+	if call.Shard == 1 { // only a lone shard has let DDL store them
+		if numbered, err := p.value(p.life, numberedSQL); err != nil {
+			return "", err
+		} else if numbered != "" {
+			return "", lastingError("these give a number for a regclass or the like, which would mean another object on a second shard, so give its name: " + numbered)
+		}
 	}
 	stopped, err := schema.SequencesStillStopped(p.life, p.conn)
 	if stopped != "" { // every shard would go on from its end, and forget where it stood

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 )
 
@@ -52,6 +53,8 @@ func TestADefaultNamesOneObjectOnEveryShard(t *testing.T) {
 		ALTER TABLE named ADD CHECK (object <> '$N'::regclass)
 		ALTER TABLE named ADD CHECK (object <> $N)
 		ALTER TABLE named ADD CHECK (object <> '$N')
+		ALTER TABLE named ADD CHECK (object <> ALL ('{$N}'))
+		CREATE DOMAIN other AS regclass CHECK (VALUE <> $N)
 		CREATE INDEX ON named (k) WHERE object = '$N'::regclass
 		CREATE POLICY own ON named USING (object = $N::regclass)
 		CREATE TRIGGER own BEFORE INSERT ON named FOR EACH ROW WHEN (NEW.object = '$N'::regclass) EXECUTE FUNCTION nothing()
@@ -66,4 +69,15 @@ func TestADefaultNamesOneObjectOnEveryShard(t *testing.T) {
 		CREATE VIEW users_objects AS SELECT oid::regclass FROM pg_class WHERE oid >= 16384`)
 	c.must(keysApart(c).Replace("INSERT INTO named (k) VALUES (KA), (KB)"))
 	require.Equal(t, [][]string{{"named"}, {"named"}}, c.must("SELECT object::text FROM named"))
+
+	t.Run("by a function", func(t *testing.T) {
+		var err error
+		if c.do(request{sql: "CREATE FUNCTION numbered() RETURNS regclass RETURN " + number + "; ALTER TABLE named ALTER object SET DEFAULT numbered()"}).Code == "" &&
+			c.do(request{sql: keysApart(c).Replace("INSERT INTO named (k) VALUES (KA), (KB)")}).Code == "" {
+			if names := c.must("SELECT DISTINCT object::text FROM named"); len(names) > 1 {
+				err = fmt.Errorf("the rows name different objects: %s", names)
+			}
+		}
+		knownbug.Expect(t, "stored-number-names-another-object", err, "different objects")
+	})
 }

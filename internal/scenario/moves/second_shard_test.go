@@ -31,6 +31,12 @@ func TestAClusterOfOneShardGrows(t *testing.T) {
 		{"CREATE TABLE terms (q tsquery);\nSELECT zoneproof.reference_table('terms')", "reference table public.terms apart", "DROP TABLE terms"},
 		{"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM orders'", "the function public.total: ", "DROP FUNCTION total"},
 		{"ALTER TABLE visits ADD at pg_lsn;\nALTER TABLE visits ALTER at SET DEFAULT pg_current_wal_lsn()", "pg_current_wal_lsn", "ALTER TABLE visits DROP at"},
+		{"ALTER TABLE visits ADD kind regclass DEFAULT " + s.value("SELECT 'orders'::regclass::oid"), "for column kind of table public.visits", "ALTER TABLE visits DROP kind"},
+		{
+			"CREATE FUNCTION stamp_it() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('settings_id_seq'); RETURN NEW; END $$;\n" +
+				"CREATE TRIGGER stamped BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION stamp_it()",
+			"INSERT INTO public.visits: it calls nextval", "DROP FUNCTION stamp_it CASCADE",
+		},
 	} {
 		s.exec(obstacle.made)
 		require.ErrorContains(t, check(), obstacle.named)

@@ -24,7 +24,10 @@ import (
 // values has one that each type of key accepts. A use passes if it does with either.
 var values = []string{"'1'", "'00000000-0000-0000-0000-000000000001'"}
 
-var errDynamic = errors.New("it runs dynamic SQL, which may use no sharded table")
+var (
+	errDynamic     = errors.New("it runs dynamic SQL, which may use no sharded table")
+	errDrawsAtHome = errors.New("it calls nextval of a sequence that only shard 0 has, since that is the default of no sharded table's column")
+)
 
 // use is a statement, for any value.
 type use struct {
@@ -130,8 +133,13 @@ func (j judge) refusal(u use, value string) error {
 	if err != nil {
 		return nil //nolint:nilerr // a lone shard refuses it too
 	}
-	if _, err = p.Route(j.owners, plan.Params{}); p.Has(effect.Dynamic) {
+	// A router sends these, and the shard refuses them.
+	route, err := p.Route(j.owners, plan.Params{})
+	switch {
+	case p.Has(effect.Dynamic):
 		return cmp.Or(err, errDynamic)
+	case p.Has(effect.DrawsAtHome) && route.Shard != 0:
+		return cmp.Or(err, errDrawsAtHome)
 	}
 	return err
 }
