@@ -45,3 +45,28 @@ No read showed the commit early. Ten pairs were refused on one shard, and 16 on 
 
 Commits on both shards waited there at their prepare, so the end of a part was only read. So were cached and grouped reads, overlapped pipelines, moves, cancelled commits, the footprints of release 0.3.1, probes for catalogs, evictions and positions,
 the lone replica's lease, held reads, a retry's place, moves with no eviction, and a winner's kept replay. No fault was found in those.
+
+## Pipelines, large values, stored settings and a second shard
+
+This too is **a model's work and judgement**, and it wrote none of the features. It ran psycopg on clusters of one to three shards, beside stock PostgreSQL 18. The builds were dbbd13f2 and its own fixes. No row was lost.
+
+| Found | Now |
+|---|---|
+| A batch of `INSERT INTO t (k) (VALUES ($1))` that left out a serial crashed its session | It runs in series: `TestPipelinesOverlap` |
+| A lone shard's numeric `regclass` default passed the join, and named another object on the second shard | The join names it, and stops: `TestAClusterOfOneShardGrows` |
+| The join's check passed a trigger that calls `nextval` of a plain sequence. Every insert for the second shard then got 0A000 | The check names it, in the same test. It still misses a default such as `nextval('s'::text)` |
+| Several ways of making a `regclass` from a number passed the refusal | Two more are refused, and the rest are [open](../bugs/stored-number-names-another-object.md) |
+| `DEFAULT 0` for a `regclass`, and `DEFAULT 't'::regclass::oid`, are refused needlessly | Left so |
+| An overlapped statement sees a `lock_timeout` of 5 ms | The manual says so |
+
+What held:
+
+| Feature | Tried |
+|---|---|
+| Overlapped pipelines | Notices, settings made by triggers, constraints across shards, deferred ones, errors, cancels, timeouts, privileges, DDL under prepared statements, and 80 batches in one transaction. Of 4,617 transactions through a door, 2,926 overlapped, during 8 splits and 8 kills of routers or zones: their rows, serials and global index were right |
+| Large values | 8 clients wrote 970 values of up to 2.2 MB in six ways, with quotes, backslashes and multibyte text. They and two consumers of the stream checked each. Also literals of up to 4 MB in statements of one shape. Release 0.3.1 read rows that LZ4 had compressed |
+| Correlated subqueries | 471 random queries, with outer joins, nesting and every kind of table |
+| Stored settings | 26 settings at three levels, with `RESET ALL`, `DISCARD ALL`, savepoints, privileges, and renamed and dropped roles. Also an added shard, a lost zone, and a dump and load |
+| A second shard | 15 columns that draw from sequences, constraints, and a session's prepared statements, held cursor and advisory locks |
+
+Not tried: backups of large values, and stored settings beside 0.3.1.

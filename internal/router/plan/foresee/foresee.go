@@ -145,8 +145,11 @@ func (j judge) refusal(u use, value string) error {
 }
 
 func (j judge) plan(sql string, schemas ...string) (*plan.Plan, error) {
-	for i, schema := range schemas {
-		schemas[i] = pgsql.Identifier(schema)
+	var path []string
+	for _, schema := range schemas {
+		if name := pgsql.Identifier(schema); !slices.Contains(path, name) { // or each of its names would have two meanings
+			path = append(path, name)
+		}
 	}
-	return j.planner.Prepare(plan.Scope{Catalog: j.catalog, SearchPath: strings.Join(schemas, ", ")}, sql)
+	return j.planner.Prepare(plan.Scope{Catalog: j.catalog, SearchPath: strings.Join(path, ", ")}, sql)
 }

@@ -12,5 +12,5 @@ SELECT setval('blocks', 5007);
 CREATE FUNCTION own_id() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN txid_current(); END';
 CREATE FUNCTION next_setting() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('settings_id_seq') $$;
 CREATE FUNCTION sold(int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM orders WHERE event = $1';
-CREATE FUNCTION log_visit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO visits VALUES (NEW.event, 'bought'); RETURN NULL; END $$;
+CREATE FUNCTION log_visit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('blocks') WHERE false; INSERT INTO visits VALUES (NEW.event, 'bought'); RETURN NULL; END $$;
 CREATE TRIGGER logged AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION log_visit()
