@@ -41,3 +41,7 @@ It now tells an upper bound, waits by a lower one, and takes no measurement that
 **A clock that is set back during a statement.** An independent tester of clocks found, in release 0.3.0, that the next `now()` then went back with no 40001. The reply told the clock's new time, which was before the one that it had given.
 A reply now tells at least the time at which its stream came, plus what a monotonic clock has counted since. That costs two readings of a clock. A clock that jumps ahead and back within one request is still missed.
 `TestAReplysTimeOutlastsAClockThatIsSetBack` shows it.
+
+**A slow move.** In a record of clients under faults, one of 36,000 transactions had a `now()` of 3.8 ms before it was sent. Its session's last commit had been in flight as its router was killed.
+The next router dates such a request by the door's word of how long the client has waited, which leaves out that word's own journey. So it took the shard's clock to be slow by that much, until the next reply. Release 0.3.1 has the same code.
+That cause is from reading it, and the record did not repeat. A recovered commit's time is now only a lower bound: `TestASlowMoveDoesNotSetASessionsTimeBack`.

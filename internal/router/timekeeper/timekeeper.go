@@ -21,7 +21,7 @@ type Keeper struct {
 	doubtful bool
 }
 
-// Hear takes the last reply to a request, and when that was sent and answered.
+// Hear takes the last reply to a request, and when that was sent and answered. If asked is zero, its time is only a lower bound.
 func (k *Keeper) Hear(reply *wire.Reply, asked, answered time.Time) {
 	if reply.Time == 0 || reply.Sharable { // a shared one may answer an earlier request
 		return

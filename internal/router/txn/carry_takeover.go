@@ -141,7 +141,7 @@ func (c *Carried) repeat(x *exchange) (again bool, err error) {
 		return false, pgmsg.ErrResultLost
 	}
 	c.hear(applied.Shard, &wire.Reply{Durable: applied.Durable})
-	co.HearTime(&wire.Reply{Time: applied.Time}, c.round.arrived, time.Now())
+	co.HearTime(&wire.Reply{Time: applied.Time}, time.Time{}, time.Now()) // nobody knows how long ago it was sent
 	co.recoverLevels(applied.Shard, own)
 	c.round.applied = nil
 	return false, nil

@@ -131,6 +131,20 @@ func TestARepeatedCommitTellsItsShardsTime(t *testing.T) {
 	require.Contains(t, co.Now(), ahead.Format(time.DateOnly))
 }
 
+// The door's word of how long its client has waited leaves out the time that the word itself took.
+func TestASlowMoveDoesNotSetASessionsTimeBack(t *testing.T) {
+	co, carried := behindFakeDoor(t, new(fakeDoor))
+	moved := time.Now().Truncate(time.Microsecond)
+	carried.Arrived(time.Now())
+	committed := moved.Add(-time.Minute).UnixMicro()
+	carried.Repeat(resume.Verdict{Shard: 1, Finding: wire.Finding{Fate: wire.Applied, Shape: wire.Shape{Steps: 1}, Output: commitTag, Time: committed}})
+	write(t, co, 1, "a")
+	require.NoError(t, co.Commit())
+	next, err := time.Parse("2006-01-02 15:04:05Z07:00", co.Now())
+	require.NoError(t, err)
+	require.WithinRange(t, next, moved, time.Now())
+}
+
 // A long pipeline runs in several rounds, and only the second router may have to wait for input between two.
 func TestARestBeforeARepeatedCommitDoesNotForgetIt(t *testing.T) {
 	door := new(fakeDoor)
