@@ -18,6 +18,8 @@ import (
 
 const erasFormat = 1
 
+var errNewEra = errors.New("this seat has just learnt of a vouch")
+
 // erasDocument names the WAL that the log's lines are from. A log with no such file has no eras.
 type erasDocument struct {
 	Format int          `json:"format"`
@@ -101,7 +103,7 @@ type sender func(block changes.Block, rest *io.SectionReader) error
 func (c *Capture) within(eras *changes.Eras, send sender) sender {
 	return func(block changes.Block, rest *io.SectionReader) error {
 		if c.eras.Load() != eras {
-			return errors.New("this seat has just learnt of a vouch")
+			return errNewEra
 		}
 		return send(block, rest)
 	}

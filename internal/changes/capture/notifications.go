@@ -72,7 +72,8 @@ func (c *Capture) ServeListener(ctx context.Context, conn net.Conn, _ string) er
 		if err != nil {
 			return err
 		}
-		return c.sendLog(ctx, out, c.within(c.eras.Load(), c.notifying(out, after)), reader, c.awaitLines(ctx, after))
+		eras := c.eras.Load()
+		return c.sendLog(ctx, out, eras, c.within(eras, c.notifying(out, after)), reader, c.awaitLines(ctx, after))
 	})
 }
 

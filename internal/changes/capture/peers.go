@@ -160,7 +160,7 @@ func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) err
 		if err != nil {
 			return err
 		}
-		return c.sendLog(ctx, out, send, reader, func(grown <-chan struct{}) error {
+		return c.sendLog(ctx, out, eras, send, reader, func(grown <-chan struct{}) error {
 			if v, _ := c.board.read(); !v.awaited() && !v.listened() && v.peers[peer].canDecode() && !request.Heartbeats {
 				chans.Sleep(ctx, relaxedPace)
 			}

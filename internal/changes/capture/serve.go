@@ -65,7 +65,7 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		}
 		reader.Checks = true
 		wait := c.awaitLines(ctx, after)
-		return c.sendLog(ctx, out, c.onceSecured(out, wait, send), reader, wait)
+		return c.sendLog(ctx, out, eras, c.onceSecured(out, wait, send), reader, wait)
 	})
 }
 
@@ -99,8 +99,8 @@ func vet(ctx context.Context, primary duty.Primary, eras changes.Eras, shown cha
 	return after, err
 }
 
-// sendLog sends all that a reader gives, and calls wait at the end of the log. It closes the reader.
-func (c *Capture) sendLog(ctx context.Context, out *outlet, send sender, reader *logfile.Reader, wait func(grown <-chan struct{}) error) (err error) {
+// sendLog sends all that a reader gives, and calls wait at the end of the log. It closes the reader, whose position was found by some eras.
+func (c *Capture) sendLog(ctx context.Context, out *outlet, eras *changes.Eras, send sender, reader *logfile.Reader, wait func(grown <-chan struct{}) error) (err error) {
 	defer func() { _ = reader.Close() }()
 	for err == nil && ctx.Err() == nil {
 		block, grown, readErr := reader.Next()
@@ -112,6 +112,8 @@ func (c *Capture) sendLog(ctx context.Context, out *outlet, send sender, reader 
 			return readErr
 		case block != nil:
 			err = send(block, reader.Rest())
+		case c.eras.Load() != eras: // a later era's position has seemed far ahead, so the reader has passed over lines that follow it
+			return errNewEra
 		default:
 			out.passed(reader.Tenure())
 			if err = out.flush(); err == nil {

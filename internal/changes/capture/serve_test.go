@@ -67,3 +67,26 @@ func TestNoPeerGetsTheLinesOfAnEraThatItDoesNotKnow(t *testing.T) {
 	require.ErrorIs(t, follow(0, served), changes.ErrElsewhere, "on a new link")
 	require.ErrorIs(t, follow(base, served), errServed)
 }
+
+// A consumer that heard of a tenure too early would let a step's target overtake its source.
+func TestASeatThatWasLateToLearnOfAVouchTellsOfNoTenureThatItHasNotSent(t *testing.T) {
+	c, err := Open(Config{Dir: filepath.Join(t.TempDir(), "changes"), Limits: logfile.DefaultLimits, Seat: namedPeers{}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	require.NoError(t, c.log.Reset(changes.Tip{Through: changes.Reached(8)}))
+	known, later := c.eras.Load(), &changes.Eras{{Start: 8, Base: 1 << 40}}
+	after, err := vet(t.Context(), nil, *known, later.Show(changes.Reached(16)))
+	require.NoError(t, err)
+	reader, err := c.log.Read(after)
+	require.NoError(t, err)
+
+	out := &outlet{writer: bufio.NewWriter(io.Discard)}
+	err = c.sendLog(t.Context(), out, known, c.within(known, out.sendWith), reader, func(<-chan struct{}) error {
+		if c.eras.Swap(later) == later {
+			return errors.New("the consumer is still kept waiting")
+		}
+		return c.log.Append(changes.NewBlock(changes.KindLines, changes.Tip{Through: changes.Reached(24), Tenure: 1}, nil))
+	})
+	require.Zero(t, out.tip.Tenure)
+	require.ErrorIs(t, err, errNewEra)
+}
