@@ -26,8 +26,8 @@ const (
 
 // survey asks for a router's sessions. With Gaps, a row with no PID says that another process of it has more.
 type survey struct {
-	// Role, if given, spares the sessions of others.
-	Role string `json:",omitempty"`
+	// Only, if given, is the role whose sessions are wanted.
+	Only string `json:",omitempty"`
 	Viewer
 	Gaps bool
 	// Passed says that another process of the same router has passed it on.
@@ -70,7 +70,7 @@ func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
 		}
 		for _, found := range r.sessions.Range {
 			if s, ok := found.(*Session); ok {
-				if role := current().NameOf(s.Login); asked.Role == "" || asked.Role == role {
+				if role := current().NameOf(s.Login); asked.Only == "" || asked.Only == role {
 					rows = append(rows, s.row(role, asked.Viewer))
 				}
 			}
@@ -147,7 +147,7 @@ func List(ctx context.Context, routers question.Routers, viewer Viewer) (rows []
 func Count(ctx context.Context, routers question.Routers, role string) (count int) {
 	ctx, cancel := context.WithTimeout(ctx, question.Patience)
 	defer cancel()
-	for _, answer := range listing.AskAll(ctx, routers, survey{Role: role}) {
+	for _, answer := range listing.AskAll(ctx, routers, survey{Only: role}) {
 		if answer != nil {
 			count += len(slices.DeleteFunc(*answer, func(row Row) bool { return row.Role != role }))
 		}
