@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -124,4 +125,28 @@ func TestPostgresFindsTheEpochThatItsSeatStoredThoughTheLeaderIsLost(t *testing.
 	s.awaitBeneath(slow, "SELECT count(*) FROM t", fmt.Sprint(s.rows))
 	s.Start(s.p.Name, leader.Name)
 	s.requireRecovery()
+}
+
+// Or else the shard would stand still until the handover ran out of patience.
+func TestAHandoverTurnsToTheThirdSeatIfItsSuccessorIsLost(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	logged, superuser := s.watchLogs(s.p), s.beneath(s.p)
+	reached := s.StopAt(stop.BeforeHandover)
+	var switching errgroup.Group
+	switching.Go(func() error {
+		_, err := s.operator().Switchover(t.Context(), 0, s.a.Zone)
+		return err
+	})
+	release := reached()
+	s.Pause(s.a.Name)
+	superuser.must("SELECT pg_logical_emit_message(false, '', 'for the third seat', true)")
+	release()
+	began := time.Now()
+	require.Equal(t, s.b.Name, s.PrimaryAfter(0, s.p.Epoch).Name)
+	t.Log("the next primary took", time.Since(began))
+	require.Equal(t, 1, logged("the successor is lost"))
+	_ = switching.Wait() // it may or may not object to the zone
+	s.Resume(s.a.Name)
+	s.requireRecovery()
+	require.Zero(t, logged(rewinding)+logged(copying))
 }

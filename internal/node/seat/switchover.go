@@ -195,7 +195,11 @@ func (s *Seat) requireReplicas(plan plan) error {
 func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError) error {
 	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[handover.successor])
 	stop.At(stop.BeforeHandover)
-	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, handover.successor) }) }
+	successor := s.heirOf(handover.successor)
+	resign := func() {
+		named := successor()
+		s.step(func(m *election.Machine) { m.Resigned(p.task, named) })
+	}
 	defer resign()
 	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handover.patience)
 	defer kill()
@@ -206,13 +210,13 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 		fed()
 		resign()
 	}()
-	if handover.still && s.halt(feeding, p, handover.successor, s.awaitWhileStill) {
+	if handover.still && s.halt(feeding, p, successor, s.awaitWhileStill) {
 		resign()
 		s.runner.Kill()
 		return nil
 	}
 	go func() {
-		if chans.Sleep(feeding, allowance) && s.halt(feeding, p, handover.successor, s.awaitSuccessor) {
+		if chans.Sleep(feeding, allowance) && s.halt(feeding, p, successor, s.awaitSuccessor) {
 			s.log.Info("not waiting for the last checkpoint")
 			kill()
 			resign()
