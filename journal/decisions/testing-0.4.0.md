@@ -70,3 +70,13 @@ What held:
 | A second shard | 15 columns that draw from sequences, constraints, and a session's prepared statements, held cursor and advisory locks |
 
 Not tried: backups of large values, and stored settings beside 0.3.1.
+
+## Generated scripts
+
+`TestGeneratedScripts` draws a schema and 150 steps for three sessions, and two stock databases judge each answer. A step that the cluster refuses is mirrored there by one that fails, so that all three go on alike.
+A race holds a write or a query at a drawn request, and the query must see all of the write or none.
+
+About 15,000 steps found no wrong answer. Four differences were the test's own: an inlined function's type modifier, a portal that an error had left open, a custom setting that a refused batch had defined, and a row's error that came before another's lock.
+One was real and harmless: a spooled cursor doesn't stop DDL on its table. The manual now says so.
+
+**The first races had no power.** With global snapshots removed, 22 scripts passed, since a race's two sides seldom used one table and the write got only 50 ms. Now two scripts of six fail without them. 100,000 steps have not been run, and no script reads replicas.

@@ -118,4 +118,17 @@ What stands in the way:
 One run at the default load, 2,401 a second, served it all, with a longest checkout of 1,382 ms and a p99 of 345.
 A primary that has not left by the time of the cut mostly stays, and its own shard's p99 then reached 1.7 s.
 
-The rig has not been run on 32 cores, nor the repeated DDL on more than two shards.
+The repeated DDL has not been run on more than two shards.
+
+## As one fleet of 32 cores
+
+    zoneproof dev bench --only uneven --cores 24 --rate 8000 --duration 6s --repeats 1 --faults 2
+
+`5d5f9f6d` and `606d8f4c` ran alternately, three times each. In the first two pairs the real host withheld up to a fifth of the CPU, and both builds fell 8 to 32 s behind. The third pair was quiet:
+
+| With a zone down, in two faults | `5d5f9f6d` | `606d8f4c` | Target |
+|---|---|---|---|
+| Longest checkout, ms | 1,455; 1,546 | 1,495; 1,094 | 1,000 |
+| Other shards' late p99, ms | 388; 524 | 512; 427 | 150 |
+
+The full rate was served, and **both other targets are missed.** With no fault at all, the p99 there is already 290 to 700 ms.
