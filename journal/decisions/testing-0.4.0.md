@@ -79,4 +79,4 @@ A race holds a write or a query at a drawn request, and the query must see all o
 About 15,000 steps found no wrong answer. Four differences were the test's own: an inlined function's type modifier, a portal that an error had left open, a custom setting that a refused batch had defined, and a row's error that came before another's lock.
 One was real and harmless: a spooled cursor doesn't stop DDL on its table. The manual now says so.
 
-**The first races had no power.** With global snapshots removed, 22 scripts passed, since a race's two sides seldom used one table and the write got only 50 ms. Now two scripts of six fail without them. 100,000 steps have not been run, and no script reads replicas.
+**The first races had no power.** With global snapshots removed, eight scripts passed, since a race's two sides seldom used one table and the write got only 50 ms. Now two scripts of six fail without them. 100,000 steps have not been run, and no script reads replicas.

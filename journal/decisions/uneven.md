@@ -124,7 +124,7 @@ The repeated DDL has not been run on more than two shards.
 
     zoneproof dev bench --only uneven --cores 24 --rate 8000 --duration 6s --repeats 1 --faults 2
 
-`5d5f9f6d` and `606d8f4c` ran alternately, three times each. In the first two pairs the real host withheld up to a fifth of the CPU, and both builds fell 8 to 32 s behind. The third pair was quiet:
+`5d5f9f6d` and `606d8f4c` ran alternately, three times each. In the first two pairs the real host withheld 1 to 18% of the CPU, and checkouts waited 5 to 32 s on both builds. The third pair was quiet:
 
 | With a zone down, in two faults | `5d5f9f6d` | `606d8f4c` | Target |
 |---|---|---|---|
