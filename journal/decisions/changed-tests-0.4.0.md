@@ -62,7 +62,7 @@ These too are **a model's judgement**, of changes up to 4ef70bc6 that it did not
 
 ## From 5d5f9f6d on
 
-These are again **a model's judgement**, of changes up to dbbd13f2 that it did not write. It read every changed line of the existing tests and their harnesses, and ran only those that it then changed. It did not check the new proofs.
+These are again **a model's judgement**, of changes up to 9f8af2b1 that it did not write. It read every changed line of the existing tests and their harnesses, and ran only those that it then changed. It did not check the new proofs.
 
 **No fault test had its limits, timing or seed eased, and none was deleted.** Three had their workloads changed, and come first.
 
@@ -76,9 +76,13 @@ These are again **a model's judgement**, of changes up to dbbd13f2 that it did n
 | Joins, lost joins and restores also run from one shard | Stricter. A lost join must now also put its reference table in doubt |
 | `trust_test.go`, `classify_test.go`: two stored settings left the forbidden list | On purpose. They must still be refused in code, and three others took their place |
 | `TestAShardJoins` compares `db_role_settings()` | Stricter. That includes the catalog's rows |
-| `TestADefaultNamesOneObjectOnEveryShard` | Stricter. An expected failure became 16 refusals |
+| `TestADefaultNamesOneObjectOnEveryShard` | Stricter. An expected failure became 18 refusals, and another form is now expected to fail |
 | A link looks for losses only every eighth write; a long text is remembered by its digest | On purpose, and the verdicts are the same. A quiet link notices a loss later |
 | `TestASeatThatLacksAnExtension` first makes a domain | As strict. That keeps `earthdistance` on the operator's list |
 | The cold experiment's peer has 2 GB of `max_wal_size`, not 24 | It now checkpoints more often, which favours zoneproof. It still has four times ours |
 | `awaitJudge` and `listMachine` wait for more; `stopSenders` moved; the simulation ignores a retry's notice; the door's rig; changed signatures | As strict. The simulation has no queues, so it doesn't check a retry's place |
+| The differential tests' generator takes a grammar | As strict. It draws in the same order, so each seed gives the same statements |
+| The new `TestGeneratedScripts` was narrowed four times | It keeps custom settings out of batches, inlines no `itself`, skips DDL under a spooled cursor, and accepts one more order of errors. [Its entry](testing-0.4.0.md#generated-scripts) gives each |
 | The same model's change to `TestABusyShardsFailoverUsesWhatItsReplicasMadeReady` | [Its staging raced](../bugs/tests-raced-their-own-staging.md). No assertion changed, and one was added. No second reader has checked it |
+
+**J19** is new. **P2**'s limit now says that an `UPDATE` which has waited for a row counts as having locked it, even if it changes none. That is PostgreSQL's behaviour, but a reader could have taken such a result for final.
