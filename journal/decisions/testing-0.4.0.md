@@ -80,3 +80,25 @@ About 15,000 steps found no wrong answer. Four differences were the test's own: 
 One was real and harmless: a spooled cursor doesn't stop DDL on its table. The manual now says so.
 
 **The first races had no power.** With global snapshots removed, eight scripts passed, since a race's two sides seldom used one table and the write got only 50 ms. Now two scripts of six fail without them. 100,000 steps have not been run, and no script reads replicas.
+
+## Records of clients under faults
+
+This too is **a model's work and judgement**, and it wrote none of the features. A checker outside this repository compared every request and answer with the change stream and the final tables.
+17 records had 1.8 million transactions and 334 sequences of faults, on three or four shards of one busy machine. The builds ran from dbbd13f2 to 08e8b7d3, on which the last three passed.
+
+| Clients | Faults |
+|---|---|
+| Primary reads of keys that were being written. Updates that find no row only if a certain write has come, and then a replica read with that token | Stopped walsenders, and replicas that were deaf, frozen, slow or could not flush, before the primary was lost. A replaced primary that one router still used. A lone slow replica |
+| Pipelines of keyed reads, updates and inserts, mostly through a door | Lost routers and zones, also in turn; moves and joins |
+| Rare commits across shards, beside replica reads of those shards, also by an asynchronous index | A lagging replica while another shard failed over |
+| All of those | Power cuts of a pair, a shard, a zone and every node. Each node had an ext4 on a file, which was copied before its cache was written out. True vouches. Boot clocks that were days apart. One or two zones on 0.3.1 |
+
+| Found | Now |
+|---|---|
+| After a vouch, `changes --shard all` gave a moved row's lines out of order | [Fixed](../bugs/returning-seat-tells-a-tenure-early.md). 11 more vouches on the old build did not repeat it, so only a unit test shows the fix |
+| After a door's move, one `now()` was 3.8 ms early | [Fixed](../bugs/time-goes-back.md), likewise |
+| In a block, an `UPDATE` found no row because of a commit that was then lost. The block got 40001 | No bug: it had waited for the row, and so had locked it. [The promise](../../docs/promises.md#p2-one-writer-and-linearizable) now says so, and the checker allows it |
+
+No acknowledged write was lost, and no other answer was stale, torn or showed a lost commit. The checker found all 69 kinds of planted lie. It also failed a build that lacked three checks, on the symptoms of each: the settling of rows, the probe, and replicas' calm.
+
+Not tried: wrong times of day or rates of clocks, torn pages, vouches that lose writes, restores, a cluster of one shard, and psycopg's pipelines.
