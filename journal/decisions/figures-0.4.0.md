@@ -58,3 +58,19 @@ This is the load that the targets are set for. The new build serves more, and so
 
 The machine grew quicker during the series. In its last round, the quietest for both, the rates were 5,504 and 6,164. So 1.1 times is surer than 1.4.
 The stall follows the load: the same build took 327 ms at 2,800 a second, and 507 at about 3,600. What is left is the backlog, which [a retry's place](after-the-vote.md) and [held reads](zone-verdict.md) did not shorten.
+
+## With the backlog's changes merged
+
+The same command, on the same kind of machine. The builds ran alternately, three times each. No connection broke, and no commit got 08007.
+
+| Longest checkout, ms | `af828e4` | `9f8af2b` |
+|---|---|---|
+| Two zones served, a second | 4,714 (3,617-5,582) | 5,250 (4,745-7,983) |
+| Frozen | 795 1,113 434; 841 483 501; 970 1,915 4,178 | 264 265 562; 593 386 467; 346 471 339 |
+| Cut off | 1,025 948 800; 728 615 408; 658 594 967 | 287 252 287; 311 355 361; 507 167 395 |
+| Killed | 936 745 462; 729 602 1,071; 798 3,875 8,795 | 372 1,092 1,035; 349 391 848; 471 751 336 |
+| All 27 losses | 798 (408-8,795) | 372 (167-1,092) |
+| 27 returns | 442 (156-9,622) | 239 (126-1,109) |
+
+**The old build's first and third runs were unlucky:** the host withheld 4 and 5% of their CPU, and under 0.5% from any other. So its second run is the fair one, with a median of 615 and 1,071 at worst.
+The new build's two worst losses came in the sale that was offered most, which also stalled for 0.9 and 1.3 s between its faults.

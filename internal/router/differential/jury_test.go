@@ -37,7 +37,7 @@ func newJury(t *testing.T) *jury {
 	}
 	stock := strings.Replace(s.stockURL, "postgres@", "app@", 1)
 	j := &jury{t, cluster, [3]string{
-		with(s.URL(0), "-c lock_timeout=100"), with(stock, "-c lock_timeout=20"),
+		with(s.URL(0), "-c lock_timeout=100 -c zoneproof.idle_lock_timeout=0"), with(stock, "-c lock_timeout=20"),
 		with(strings.Replace(stock, "/app?", "/other?", 1), "-c lock_timeout=20 -c enable_hashjoin=off -c enable_hashagg=off -c enable_seqscan=off"),
 	}}
 	for i, url := range j.urls {
