@@ -1,17 +1,19 @@
 package release
 
 import (
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/backup"
+	"zoneproof/internal/backup/restore"
+	"zoneproof/internal/backup/store"
 	"zoneproof/internal/control/controltest"
-	"zoneproof/internal/health"
 	"zoneproof/internal/lab/dev/devtest"
 )
 
@@ -28,7 +30,7 @@ func TestThisBuildOpensAGrownClusterWithItsBackupsAndDump(t *testing.T) {
 		c.query("UPDATE seats SET price = 101")
 		written, rows := time.Now(), c.rows()
 		require.NoError(t, os.WriteFile(dump, []byte(run(t, c.binary, "dump", "--url", c.urls[0])+"\n"), 0o600))
-		c.awaitRestorable(written)
+		awaitRestorable(t, backups, shards+1, written)
 		c.down()
 		requireWhole := func(what string) {
 			t.Log(what)
@@ -56,13 +58,16 @@ func TestThisBuildOpensAGrownClusterWithItsBackupsAndDump(t *testing.T) {
 	})
 }
 
-func (c *cluster) awaitRestorable(moment time.Time) {
-	for deadline := time.Now().Add(2 * controltest.Patience); ; time.Sleep(200 * time.Millisecond) {
-		var status health.Cluster
-		require.NoError(c.t, json.Unmarshal([]byte(run(c.t, c.binary, "status", "--url", c.urls[0], "--json")), &status))
-		if status.Backups != nil && status.Backups.Newest.Time().After(moment) {
-			return
-		}
-		require.True(c.t, time.Now().Before(deadline), "%+v", status.Backups)
-	}
+// awaitRestorable reads the backups as a restore will. Release 0.3.0's `status` can name a moment before an added shard's first base backup.
+func awaitRestorable(t *testing.T, backups string, shardCount int, moment time.Time) {
+	require.EventuallyWithT(t, func(poll *assert.CollectT) {
+		from, founders, err := store.OpenCluster(t.Context(), backup.Source{Place: backups})
+		require.NoError(poll, err)
+		survey, err := restore.SurveyCluster(t.Context(), from, founders)
+		require.NoError(poll, err)
+		require.Len(poll, survey, shardCount)
+		newest, err := survey.Newest()
+		require.NoError(poll, err)
+		require.Greater(poll, newest.Time(), moment)
+	}, 2*controltest.Patience, 200*time.Millisecond)
 }

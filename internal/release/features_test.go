@@ -83,7 +83,7 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	t.Run("the rollback keeps to the stored settings", func(t *testing.T) {
 		knownbug.Expect(t, "rollback-ignores-stored-settings", terse.Choose(workMem == "6MB", nil, fmt.Errorf("work_mem is %s", workMem)), "work_mem is 4MB")
 	})
-	u.awaitRestorable(time.Now())
+	awaitRestorable(t, backups, shards, time.Now())
 	u.down()
 
 	t.Log("restored")
