@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -51,9 +52,21 @@ func eachUpgradable(t *testing.T, test func(*testing.T, release)) {
 	eachSince(t, schema.Revision-1, test)
 }
 
+// candidates are the releases. With -written-by they include the changelog's newest, which can't be listed before it has a commit.
+func candidates(t *testing.T) []release {
+	if newest := newestRelease(t); *writtenBy != "" && newest != releases[len(releases)-1].name {
+		return append(slices.Clone(releases), release{name: newest, revision: schema.Revision})
+	}
+	return releases
+}
+
+func newestRelease(t *testing.T) string {
+	return captures(`(?m)^## (\d\S+)`, texts(t, tree, "CHANGELOG.md")["CHANGELOG.md"])[0]
+}
+
 func eachSince(t *testing.T, revision int, test func(*testing.T, release)) {
 	requireHistory(t)
-	for _, r := range releases {
+	for _, r := range candidates(t) {
 		if r.commit = cmp.Or(*writtenBy, r.commit); r.revision >= revision {
 			t.Run(r.name, func(t *testing.T) { test(t, r) })
 		}

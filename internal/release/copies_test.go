@@ -39,6 +39,9 @@ func TestThisBuildOpensAGrownClusterWithItsBackupsAndDump(t *testing.T) {
 			if r.revision >= 5 {
 				c.requireRulesHold()
 			}
+			if r.revision >= 6 {
+				c.requireJobsCarryOn()
+			}
 		}
 
 		original := c.dir

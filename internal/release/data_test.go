@@ -232,6 +232,9 @@ func (c *cluster) requireCarriesOn(r release, before contents) {
 	if r.revision >= 5 {
 		c.requireRulesHold()
 	}
+	if r.revision >= 6 {
+		c.requireJobsCarryOn()
+	}
 
 	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "1")
 	c.query("UPDATE seats SET price = 102")
@@ -279,4 +282,14 @@ func (c *cluster) requireRulesHold() {
 	c.query("INSERT INTO scans SELECT generate_series(21, 30)")
 	require.Equal(c.t, c.query("SELECT k FROM scans ORDER BY k"), c.query("SELECT k FROM scan_log ORDER BY id"))
 	require.Equal(c.t, []string{"6"}, c.query("SELECT net(gross => 7)"))
+}
+
+// requireJobsCarryOn uses the asynchronous index, notifying trigger, materialized view and stored settings that a release made.
+func (c *cluster) requireJobsCarryOn() {
+	c.requireStoredSetting()
+	require.Equal(c.t, []string{"3 2100 {statement_timeout=30s}"},
+		c.query("SELECT concat_ws(' ', rolconnlimit, extract(year FROM rolvaliduntil AT TIME ZONE 'UTC'), rolconfig) FROM pg_roles WHERE rolname = 'clerk'"))
+	c.requireJobHeard(21)
+	c.insist("INSERT INTO halls VALUES (4); REFRESH MATERIALIZED VIEW open_halls")
+	require.Len(c.t, c.query("TABLE open_halls"), 4)
 }

@@ -3,7 +3,6 @@ package release
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -21,9 +20,7 @@ func TestPackagesHoldTheProgramItsUnitsAndCompletion(t *testing.T) {
 	run(t, "tar", "-C", tarball, "--strip-components=1", "-xf", built[0])
 	run(t, "dpkg-deb", "--extract", built[1], debian)
 
-	changelog, err := os.ReadFile(root + "/CHANGELOG.md")
-	require.NoError(t, err)
-	version := string(regexp.MustCompile(`(?m)^## (\d\S+)`).FindSubmatch(changelog)[1])
+	version := newestRelease(t)
 	assert.Equal(t, version, run(t, "dpkg-deb", "--field", built[1], "Version"))
 	assert.FileExists(t, "testdata/"+version+".sql", "each release's data is tested")
 	for line := range strings.Lines(run(t, "dpkg-deb", "--contents", built[1])) {
