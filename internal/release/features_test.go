@@ -16,9 +16,7 @@ import (
 
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
-	"zoneproof/internal/terse"
 )
 
 func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
@@ -65,10 +63,23 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.insist("CREATE EXTENSION bloom; CREATE INDEX ON jobs USING bloom (payer)")
 	u.insist("SELECT zoneproof.global_index('jobs', 'payer', async => true)")
 	listener := u.requireJobHeard(2)
-	u.insist(storeSetting)
+
+	t.Log("the old control plane would roll back past a setting")
+	require.Eventually(t, u.controlSeesAll, controltest.Patience, 100*time.Millisecond)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // a router hears of its links a moment later
+		_, err := u.conn.Exec(u.t.Context(), "BEGIN; "+storeSetting)
+		assert.Equal(t, "0A000", pgsql.State(err))
+		_, err = u.conn.Exec(u.t.Context(), "ROLLBACK")
+		assert.NoError(t, err)
+	}, controltest.Patience, 50*time.Millisecond)
+	u.restartOnly("control", current)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := u.conn.Exec(u.t.Context(), storeSetting)
+		assert.NoError(t, err)
+	}, controltest.Patience, 50*time.Millisecond)
 	u.requireStoredSetting()
 
-	t.Log("rolled back")
+	t.Log("rolled back by hand, which keeps the setting for the next upgrade")
 	u.restartOnly("router:1", previous)
 	_, err := hear(t, listener)
 	require.Equal(t, "72000", pgsql.State(err), err)
@@ -79,10 +90,6 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.reconnect(0)
 	u.insist("INSERT INTO jobs SELECT n, n FROM generate_series(3, 10) n")
 	u.requireJobsAndHalls(10)
-	workMem := u.query("SHOW work_mem")[0]
-	t.Run("the rollback keeps to the stored settings", func(t *testing.T) {
-		knownbug.Expect(t, "rollback-ignores-stored-settings", terse.Choose(workMem == "6MB", nil, fmt.Errorf("work_mem is %s", workMem)), "work_mem is 4MB")
-	})
 	awaitRestorable(t, backups, shards, time.Now())
 	u.down()
 

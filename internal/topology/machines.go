@@ -6,6 +6,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // Machine is a computer whose host process runs what the topology assigns to it.
@@ -52,6 +53,9 @@ func HostName(machine string) string { return "host:" + machine }
 
 // ControlName is the name of an instance of the control plane, such as "control:0".
 func ControlName(index int) string { return fmt.Sprintf("control:%d", index) }
+
+// IsControlName is true of what ControlName gives.
+func IsControlName(name string) bool { return strings.HasPrefix(name, "control:") }
 
 // Machine returns the named machine, or nil.
 func (t *Topology) Machine(name string) *Machine {

@@ -23,5 +23,5 @@ Routers read the table with the catalog, and treat its values as those of a star
 
 ## What remains
 
-Release 0.3.1 applies none, so none can be stored while a process of it is seen. But a later rollback is not refused, and the changelog says what to do first.
+Release 0.3.1 applies none, so none can be stored while a process of it is seen, and a later rollback [is refused](../bugs/rollback-ignores-stored-settings.md).
 Marking the roles as barred for that release would fail safely, but would shut every client out in the middle of a rollback.

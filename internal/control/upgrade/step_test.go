@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/health"
 	"zoneproof/internal/host"
 	"zoneproof/internal/provision"
@@ -32,6 +33,7 @@ type world struct {
 	now     time.Time
 	primary topology.Zone
 	running [topology.Zones]string
+	catalog *catalog.Catalog
 	// spoil changes what the upgrade sees.
 	spoil func(view)
 	// order has the zones as they restarted.
@@ -74,6 +76,7 @@ func (w *world) view() view {
 		}
 		v.hosts[w.Zones[zone]], v.cluster.Shards[0].Seats[zone].Report = status, wire.Report{Role: wire.Replica, CaughtUp: true}
 	}
+	v.stored = storedSettings(w.catalog)
 	w.spoil(v)
 	return v
 }
@@ -191,6 +194,36 @@ func TestAClusterThatGrewFromOneShardTakesNoImageOfTheLastRelease(t *testing.T) 
 	assert.Empty(t, v.tooOld(oldImage))
 	v.Added = 1
 	assert.Len(t, v.tooOld(oldImage), 1)
+}
+
+func TestNoRollbackPassesStoredSettings(t *testing.T) {
+	for remedy, stored := range map[string]catalog.Catalog{
+		"ALTER DATABASE zoneproof RESET ALL":     {Settings: []catalog.Setting{{Name: "work_mem", Value: "6MB"}}},
+		`ALTER ROLE "clerk" RESET ALL`:           {Settings: []catalog.Setting{{Role: "clerk", Name: "work_mem", Value: "6MB"}}},
+		`ALTER ROLE "clerk" CONNECTION LIMIT -1`: {Roles: []catalog.Role{{Name: "clerk", Connections: new(0)}}},
+		`ALTER ROLE "clerk" VALID UNTIL`:         {Roles: []catalog.Role{{Name: "clerk", ValidUntil: 1}}},
+	} {
+		for _, request := range []Request{backward, {Image: oldImage, Pace: DefaultPace}} {
+			w := newWorld(t)
+			w.catalog = &stored
+			w.spoil = func(v view) {
+				v.hosts["b"].Images = []host.Image{{Name: oldImage, Ready: true, Release: "0.3.1"}, {Name: newImage, Ready: true}}
+			}
+			w.finish()
+			require.Equal(t, Done, w.Stage, "an upgrade is not held up")
+			w.request(request)
+			w.finish()
+			assert.Equal(t, Halted, w.Stage)
+			assert.Contains(t, w.Progress, remedy)
+			assert.NotContains(t, w.running, oldImage)
+
+			w.catalog = &catalog.Catalog{Roles: []catalog.Role{{Name: "clerk"}}}
+			w.request(request)
+			w.finish()
+			assert.Equal(t, Done, w.Stage)
+			assert.NotContains(t, w.running, newImage)
+		}
+	}
 }
 
 func TestARollbackGoesOnWithoutASilentHost(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"zoneproof/internal/health"
 	"zoneproof/internal/host"
@@ -20,6 +21,8 @@ type view struct {
 	cluster *health.Cluster
 	// hosts has the status of each machine whose host answered.
 	hosts map[string]*host.Status
+	// stored is what storedSettings gives.
+	stored []string
 }
 
 // hosted lists a zone's nodes and routers, but for a router that is retired or whose machine has been
@@ -131,6 +134,8 @@ func (v view) tooOld(images ...string) []string {
 				return []string{fmt.Sprintf("the image has release %s, which does not run beside this one", status.Image(image).Release)}
 			case status.Image(image).Release == "0.3.1" && v.GrewFromOne():
 				return []string{"the image has release 0.3.1, which cannot run a cluster that has grown from one shard"}
+			case status.Image(image).Release == "0.3.1" && len(v.stored) > 0:
+				return []string{"the image has release 0.3.1, which would ignore stored settings and roles' limits, so first run: " + strings.Join(v.stored, "; ")}
 			}
 		}
 	}

@@ -29,7 +29,10 @@ func (s *Server) publishLocked() {
 	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	for p := range s.peers {
-		status.OldRouter = status.OldRouter || !p.conn.Speaks(wire.NotifyVersion) && topology.IsRouterName(p.name)
+		if !p.conn.Speaks(wire.NotifyVersion) {
+			status.OldRouter = status.OldRouter || topology.IsRouterName(p.name)
+			status.OldControl = status.OldControl || topology.IsControlName(p.name)
+		}
 	}
 	if now.Primary != nil {
 		status.DoubtsMap, status.AwaitsMap = s.announced.Doubted, s.announced.Waits

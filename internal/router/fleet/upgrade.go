@@ -41,9 +41,15 @@ func (f *Fleet) Unmigrated(revision int) bool {
 	})
 }
 
-// HasOldProcess reports whether there is an old router, or a seat whose release has only revisions before this one.
+// HasOldProcess reports whether there is an old router or control plane, or a seat whose release has only revisions before this one.
 func (f *Fleet) HasOldProcess(revision int) bool {
 	return f.HasOldRouter() || slices.ContainsFunc(f.joined(), func(s *shard) bool {
-		return slices.ContainsFunc(s.view.Load().statuses[:], func(status wire.Status) bool { return 0 < status.Revision && status.Revision < revision })
+		v := s.view.Load()
+		for zone, l := range v.links {
+			if status := v.statuses[zone]; l != nil && status.OldControl || 0 < status.Revision && status.Revision < revision {
+				return true
+			}
+		}
+		return false
 	})
 }

@@ -47,9 +47,10 @@ func (s *State) storedSettings() (stored []wire.Setting) {
 // firstStoringSettings is the first revision of the shards' SQL that stores any.
 const firstStoringSettings = 6
 
-var errCannotStoreSettings = pgmsg.Unsupported("storing a setting or a role's limit is not supported until every router and node has been upgraded", "Finish the upgrade.")
+var errCannotStoreSettings = pgmsg.Unsupported("storing a setting or a role's limit is not supported until every router, node and control plane has been upgraded", "Finish the upgrade.")
 
-// MayStoreSettings fails beside release 0.3.1, whose nodes leave them out of the catalog, and whose routers apply none.
+// MayStoreSettings fails beside release 0.3.1, whose nodes leave them out of the catalog, whose routers apply none,
+// and whose control plane would let a rollback pass them.
 func (s *State) MayStoreSettings() error {
 	if s.Catalog().Revision < firstStoringSettings || s.View.HasOldProcess(firstStoringSettings) {
 		return errCannotStoreSettings
