@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 	"zoneproof/internal/backup"
 	"zoneproof/internal/backup/restore"
 	"zoneproof/internal/backup/store"
+	"zoneproof/internal/disk"
 	"zoneproof/internal/wire"
 )
 
@@ -33,7 +33,7 @@ func readKey(file string) (string, error) {
 	if file == "" {
 		return "", nil
 	}
-	text, err := os.ReadFile(file)
+	text, err := disk.ReadText(file)
 	key := strings.TrimSpace(string(text))
 	if err != nil || key == "" {
 		return "", errors.Join(fmt.Errorf("%s holds no key", file), err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/disk"
 	"zoneproof/internal/lab/onsale"
 	"zoneproof/internal/lab/onsale/chart"
 )
@@ -46,7 +47,7 @@ func onsaleChartCommand() *cobra.Command {
 }
 
 func readChart(reportPath, marksPath string) (*onsale.Report, []chart.Mark, error) {
-	text, err := os.ReadFile(reportPath)
+	text, err := disk.ReadText(reportPath)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -61,7 +62,7 @@ func readChart(reportPath, marksPath string) (*onsale.Report, []chart.Mark, erro
 	if marksPath == "" {
 		return &report, nil, nil
 	}
-	if text, err = os.ReadFile(marksPath); err != nil {
+	if text, err = disk.ReadText(marksPath); err != nil {
 		return nil, nil, err
 	}
 	marks, err := chart.ReadMarks(bytes.NewReader(text), report.Sale.Start)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // WriteJSON replaces the file at path, and returns once that is durable.
@@ -32,9 +34,18 @@ func WriteFile(path string, content []byte) error {
 	return SyncDir(dir)
 }
 
+// ReadText reads a file that a person may have saved, and obeys its byte order mark.
+func ReadText(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	return text, err
+}
+
 // ReadJSON reads a document whose "format" field must be the given version.
 func ReadJSON(path string, format int, document any) error {
-	encoded, err := os.ReadFile(path)
+	encoded, err := ReadText(path)
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,9 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"strings"
+
+	"zoneproof/internal/disk"
 )
 
 const (
@@ -27,7 +28,7 @@ func Access(address netip.Addr, passwordFile string, next http.Handler) (http.Ha
 		}
 		return onlyLocalNames(next), nil
 	}
-	content, err := os.ReadFile(passwordFile)
+	content, err := disk.ReadText(passwordFile)
 	if err != nil {
 		return nil, fmt.Errorf("--dashboard-password-file: %w", err)
 	}

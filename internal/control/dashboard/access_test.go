@@ -40,7 +40,7 @@ func TestOnlyLoopbackNeedsNoLogin(t *testing.T) {
 	_, err = dashboard.Access(netip.IPv4Unspecified(), file, pages)
 	require.ErrorContains(t, err, "too short")
 
-	require.NoError(t, os.WriteFile(file, []byte(password+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(file, []byte("\ufeff"+password+"\r\n"), 0o600))
 	guarded, err := dashboard.Access(netip.IPv4Unspecified(), file, pages)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusUnauthorized, answer(guarded, "http://localhost/", "", ""))

@@ -19,7 +19,7 @@ func TestMarksDivideTheTableAndAreDrawn(t *testing.T) {
 		report.Curve = append(report.Curve, onsale.Tick{Served: 100 * (1 + i/4), Waits: onsale.Waits{1}})
 	}
 	report.Curve[5].Stall.Surviving.Wait = 640 * time.Millisecond
-	marks, err := ReadMarks(strings.NewReader("2027-01-05T09:30:02Z healed\n\n1s a <cut> & off\n1h too late\n"), start)
+	marks, err := ReadMarks(strings.NewReader("2027-01-05T09:30:02Z\thealed\r\n\n1s a <cut> & off\n1h too late\n"), start)
 	require.NoError(t, err)
 
 	var table, picture strings.Builder
@@ -37,5 +37,7 @@ func TestMarksDivideTheTableAndAreDrawn(t *testing.T) {
 
 	_, err = ReadMarks(strings.NewReader("soon healed"), start)
 	assert.ErrorContains(t, err, "line 1")
+	_, err = ReadMarks(strings.NewReader("1s cut\r2s healed\r"), start)
+	assert.ErrorContains(t, err, "carriage return")
 	assert.ErrorContains(t, WriteSVG(&picture, &onsale.Report{}, nil), "no curve")
 }

@@ -26,10 +26,13 @@ func ReadMarks(r io.Reader, start time.Time) ([]Mark, error) {
 	var marks []Mark
 	lines := bufio.NewScanner(r)
 	for number := 1; lines.Scan(); number++ {
-		when, text, _ := strings.Cut(strings.TrimSpace(lines.Text()), " ")
-		if when == "" {
+		line := strings.TrimSpace(lines.Text())
+		if line == "" {
 			continue
+		} else if strings.Contains(line, "\r") {
+			return nil, fmt.Errorf("line %d has a carriage return: end each line with a line feed", number)
 		}
+		when := strings.Fields(line)[0]
 		at, err := time.ParseDuration(when)
 		if wall, wallErr := time.Parse(time.RFC3339, when); wallErr == nil {
 			at, err = wall.Sub(start), nil
@@ -37,7 +40,7 @@ func ReadMarks(r io.Reader, start time.Time) ([]Mark, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: start it with a time such as 90s or 2027-01-05T09:30:00Z, not %q", number, when)
 		}
-		marks = append(marks, Mark{At: at, Text: strings.TrimSpace(text)})
+		marks = append(marks, Mark{At: at, Text: strings.TrimSpace(line[len(when):])})
 	}
 	slices.SortStableFunc(marks, func(a, b Mark) int { return cmp.Compare(a.At, b.At) })
 	return marks, lines.Err()
