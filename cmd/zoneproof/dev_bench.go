@@ -56,9 +56,9 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of one measurement")
 	flags.IntVar(&config.Repeats, "repeats", config.Repeats, "runs of each experiment on each side")
 	flags.IntVar(&config.Faults, "faults", config.Faults, "faults in each run of the losses")
-	// This is off since it breaks connections (journal/decisions/stalls.md). Turn it on to compare.
+	// On, the stalls are those of a user who has no door. It is off since it breaks connections. Turn it on to compare (journal/decisions/door.md).
 	flags.BoolVar(&config.HAProxy, "haproxy", false, "sell through HAProxy in the losses, in place of zoneproof door")
-	// This shows where a stall's time goes (journal/decisions/stalls.md). It is off since its looks take a little CPU.
+	// This shows where a stall's time goes (journal/decisions/stalls.md). It is off since that takes a little CPU. Turn it on to explain a long stall.
 	flags.StringVar(&config.Trace, "trace", "", "leave the history, logs, CPU and waits of each run of the losses in this `folder`")
 	flags.IntVar(&config.Shards, "shards", 0, "number of shards (default 1, or one to two cores for peak and the stalls)")
 	flags.IntVar(&config.Cores, "cores", 0, "cores that the servers share (default half of the machine's, at most 6)")
@@ -70,13 +70,16 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.StringVar((*string)(&config.Style), "style", string(config.Style), fmt.Sprint("how the mixed sale sends checkouts: one of ", onsale.Styles()))
 	// This is onsale's --expert, and is off for the same reason. Turn it on to compare with journal/decisions/runs.md.
 	flags.BoolVar(&config.Expert, "expert", false, "sell with a client that knows the shards and checks its routers' health")
-	// Bare tables hide costs that real ones pay (journal/decisions/tame.md). Turn it on for a build that refuses the others.
+	// On, checkouts are cheaper. It is off since that hides costs that real tables pay (journal/decisions/tame.md). Turn it on for a build that refuses the others.
 	flags.BoolVar(&config.Bare, "bare", false, bareUsage)
 	flags.Float64Var(&config.Lookups, "lookups", config.Lookups, "share of ordinary buyers who look for their orders on all shards")
+	// See onsale.Config.SyncIndex.
 	flags.BoolVar(&config.SyncIndex, "sync-index", false, "make each checkout wait for its entry in the index of those lookups")
 	flags.StringVar(&binary, "binary", "", "run routers and nodes from this `file`, to time another release")
 	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers, and in cold")
 	flags.Float64Var(&config.Stolen, "stolen", config.Stolen, "share of the slow machine's CPU that is withheld in uneven")
+	// On, only waits for a core show the slow machine. It is off since most hosts report stolen time. Turn it on to test what works
+	// without that (journal/decisions/uneven.md).
 	flags.BoolVar(&config.Unseen, "unseen", false, "don't let nodes count that as stolen time, as on a host that hides it")
 	flags.StringToStringVar(&config.Settings, "pg-set", nil, "a PostgreSQL setting for both sides, as `name=value`")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as JSON, and all else on standard error")

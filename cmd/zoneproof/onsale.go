@@ -91,6 +91,7 @@ func saleFlags(cmd *cobra.Command, cfg *onsale.Config) {
 	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
 	flags.IntVar(&cfg.Headliners, "headliners", 1, "flatten the demand, so that about this many events draw over half of what the hottest does")
 	flags.Float64Var(&cfg.Lookups, "lookups", onsale.UsualLookups, "the `share` of buyers who then list all their orders, naming no event")
+	// See onsale.Config.SyncIndex.
 	flags.BoolVar(&cfg.SyncIndex, "sync-index", false, "make each checkout wait for its entry in the index of those lookups")
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "seed of the arrivals")
 	flags.IntVar(&cfg.Connections, "connections", 0, "size of each of the two pools, which an expert has for each router (default 256, or 64 on stock PostgreSQL)")

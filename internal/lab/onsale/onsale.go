@@ -69,8 +69,8 @@ type Config struct {
 
 	// Lookups is the share of buyers who look for their order among all that are theirs, naming no event.
 	Lookups float64
-	// SyncIndex gives those a global index whose entries come before each commit. That makes a checkout wait for a second shard,
-	// but lookups wait for no feeder (journal/decisions/async-indexes.md).
+	// SyncIndex gives those a global index whose entries come before each commit. On, lookups wait for no feeder. It is off since
+	// each checkout then waits for a second shard. Turn it on to compare the two kinds (journal/decisions/async-indexes.md).
 	SyncIndex bool
 
 	// Furnished gives new tables what an application's have: a serial, an identity, a random default, a trigger that sets

@@ -26,6 +26,8 @@ const (
 const MaxBytes = 64 << 10
 
 // useUnchecked is read by a shard that has lost writes, so it travels as an application's setting does.
+// On, a session may use tables whose constraints have not been checked since. It is off because they may hold duplicates or orphans.
+// Turn it on to mend such rows (journal/bugs/lost-writes-break-a-constraint.md).
 const useUnchecked = "zoneproof.use_unchecked"
 
 // IsOwn reports whether a name is in the router's namespace.

@@ -59,6 +59,9 @@ BEGIN
 END $$;
 
 -- This runs only in a transaction block. Outside one, a router takes the steps above.
+-- With async, a write waits for no other shard: one that froze for 1 s held the others' checkouts for 0.15 s, not 1.2, and a sale took
+-- 4% less CPU. It is off since lookups on primaries then ask every shard, those on replicas may wait, and an idle cluster takes twice the
+-- CPU. Turn it on for a table with urgent writes whose lookups can read replicas (journal/decisions/async-indexes.md).
 CREATE OR REPLACE FUNCTION zoneproof.global_index("table" regclass, "column" text, async boolean DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
