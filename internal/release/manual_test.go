@@ -68,7 +68,9 @@ func checkLinks(t *testing.T, tree fs.FS) {
 
 func TestTheManualNamesOnlyTestsThatExist(t *testing.T) {
 	var tests []string
-	for _, source := range texts(t, tree, "cmd/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go") {
+	sources := texts(t, tree, "cmd/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go")
+	t.Run("for the known issues", func(t *testing.T) { checkKnownIssues(t, sources) })
+	for _, source := range sources {
 		tests = append(tests, captures(`(?m)^func (Test\w+)`, source)...)
 	}
 	for name, page := range texts(t, tree, "docs/*.md") {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -15,7 +16,9 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/dev/proctree"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -187,4 +190,14 @@ func TestFullDiskHandsOverToAStandby(t *testing.T) {
 	s.MendDisk(s.p.Name)
 	l.finish()
 	s.requireRecovery()
+}
+
+// A router holds new requests for the first 2 s of an outage, which is ten syncs of a slow disk.
+func TestAPlannedFailoverMakesFewSyncs(t *testing.T) {
+	s := newStage(t, dev.Options{DiskFaults: true})
+	syncs := func() int { return s.Syncs(s.a.Name) + s.Syncs(s.b.Name) }
+	before := syncs()
+	s.switchover(0, s.a.Zone)
+	made := syncs() - before
+	knownbug.Expect(t, "switchover-once-stalled-eight-seconds", terse.Choose(made <= 10, nil, fmt.Errorf("the replicas made %d syncs", made)), "syncs")
 }

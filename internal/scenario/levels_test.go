@@ -3,12 +3,14 @@ package scenario
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/stop"
 )
 
@@ -119,4 +121,27 @@ func TestALevelOutlivesItsRouterAndItsPrimary(t *testing.T) {
 	s.await("the other shard's part has caught up", func() bool {
 		return s.peek(s.Primary(1), `SELECT last_value >= 198 FROM public."Odd""name_id_seq"`).value == "t"
 	})
+}
+
+// The COPY has drawn its key, and has yet to reach that key's shard.
+func TestAPlannedFailoverFailsNoCopyThatHasDrawn(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	writer, operator, sequences := s.near(s.a), s.near(s.b), s.beneath(s.p)
+	writer.must("CREATE TABLE parcels (k bigserial, n int); SELECT zoneproof.shard_table('parcels', 'k')")
+	writer.must(fmt.Sprintf("SELECT setval('parcels_k_seq', %d, false)", s.keyOn(1)))
+	next, lift := s.StopAllAt(stop.BeforeRequest)
+	copied := make(chan error, 1)
+	go func() {
+		_, err := writer.conn.CopyFrom(t.Context(), strings.NewReader("1\n"), "COPY parcels (n) FROM STDIN")
+		copied <- err
+	}()
+	release := next()
+	for ; sequences.must("SELECT is_called FROM public.parcels_k_seq") == "f"; release = next() {
+		release()
+	}
+	s.Unsteady()
+	operator.must("SELECT zoneproof.switchover(1)")
+	lift()
+	release()
+	knownbug.Expect(t, "key-drawn-before-the-tables-lock", <-copied, "the schema changed while it ran")
 }

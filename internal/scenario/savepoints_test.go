@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/health"
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 )
 
 // shutOut restarts replicas beside an open transaction that has written under 100 savepoints, and returns its client.
@@ -33,6 +34,9 @@ func TestWritesGoOnWithOnlyAReplicaThatSavepointsShutOut(t *testing.T) {
 	s.Kill(s.b.Name)
 	s.insert(10)
 	s.awaitStatus(health.Degraded, "savepoints", s.b.Name+" is down")
+	t.Run("and it answers reads", func(t *testing.T) {
+		knownbug.Expect(t, "savepoints-shut-out-a-replica", s.peek(s.a, readSQL(counters)).err, turnedAway)
+	})
 	job.must("COMMIT")
 	s.awaitBeneath(s.a, readSQL(counters), "1")
 	s.Start(s.b.Name)

@@ -35,6 +35,6 @@ It does so only if its counters show that the trigger will fire. So there are no
 | Under `quote_all_identifiers`, or with a quote in the sequence's name | The check goes by the default's printed text. A tester of the narrowed fix found this |
 | Deferred triggers, `UPDATE` and `DELETE` | No time |
 
-`TRUNCATE log RESTART IDENTITY` can deadlock with audited inserts on several shards. It did so as often before there were turns: 3 times in 8. The cause was not traced.
+`TRUNCATE log RESTART IDENTITY` can deadlock with audited inserts, for [a reason of its own](trigger-locks-a-sequence-before-its-table.md). It did so as often before there were turns: 3 times in 8.
 
 **Tests.** In `TestWhatShardsDecideAlone`: `locks_of_AFTER_triggers` and `draws_of_AFTER_triggers`. The latter's `in_bulk` and `with_a_condition` check the stated limit. The other open cases have no test of their order.

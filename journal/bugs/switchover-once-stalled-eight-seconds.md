@@ -13,4 +13,4 @@ Its promotion took 2.9 s of that, just short of the 3 s after which a winner was
 
 **Still open.** The cause is not proven, and on such a disk a failover still takes seconds.
 
-**Test.** None shows it at will. `TestOnlyAPromotionThatIsWellAdvancedGetsMoreTime` covers the first change. The test that found it is unchanged.
+**Tests.** `TestAPlannedFailoverMakesFewSyncs` is expected to fail. It allows the two replicas ten syncs in all, and counted 27 to 38. `TestOnlyAPromotionThatIsWellAdvancedGetsMoreTime` covers the first change. The test that found it is unchanged.

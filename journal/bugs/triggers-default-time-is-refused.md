@@ -10,4 +10,4 @@
 
 **Still open.** A keyword such as `CURRENT_TIMESTAMP` is no function, and can't be wrapped. As a default that code takes, it still needs the first shard, as the manual says. So does a `COPY` that fires such a trigger.
 
-**Test.** `TestWhatShardsDecideAlone/a_trigger's_default_time`. It requires the refusal of the keyword.
+**Test.** `TestWhatShardsDecideAlone/a_trigger's_default_time`. Its cases `as a keyword` and `under a COPY` are expected to fail.

@@ -82,8 +82,9 @@ every sequence is set again, and the roles are compared with shard 0's. So it ca
 ## What remains
 
 - `load` is a client, and uses logins in place of runners. [A few of its statements](../bugs/load-runs-other-roles-code.md) keep the loader's rights.
-- A client that a reference table's policies limit lists its `FOR UPDATE` locks there as itself, so that it learns of no hidden row. It named that table, unless a cascade's trigger took the lock.
-- A row of over 1 MB is measured with `to_json`, as its writer, which calls a cast of its column's type. That type's owner could as well give it a domain's check.
+- A client that a reference table's policies limit lists its `FOR UPDATE` locks there as itself, so that it learns of no hidden row. It named that table, unless [a cascade's trigger took the lock](../bugs/cascades-lock-runs-code-as-the-client.md).
+
+A row of over 1 MB is measured with `to_json`, as its writer. That runs no other role's code, since a cast to `json` through a function is refused.
 
 ## The test
 

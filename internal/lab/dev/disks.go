@@ -73,6 +73,11 @@ func (s *Supervisor) setDisks(children []*child, condition faultydisk.Condition)
 	return nil
 }
 
+// Syncs counts those of a node and its PostgreSQL since it last started. It needs Options.DiskFaults.
+func (s *Supervisor) Syncs(node string) int {
+	return s.filter(func(c *child) bool { return c.Name == node })[0].disk.Syncs()
+}
+
 func (m member) savedDisk() string { return filepath.Join(string(m.home), "saved-data") }
 
 func saveDisk(m member) error {

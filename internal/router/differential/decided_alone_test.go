@@ -110,6 +110,15 @@ func testDefaultTimeUnderATrigger(t *testing.T, s servers) {
 		c.must("ALTER TABLE chronicle ALTER at SET DEFAULT " + own)
 		c.refused(keys.Replace("INSERT INTO feats VALUES (KA), (KB)"))
 	}
+	t.Run("as a keyword", func(t *testing.T) {
+		c.must("ALTER TABLE chronicle ALTER at SET DEFAULT CURRENT_TIMESTAMP")
+		knownbug.Expect(t, "triggers-default-time-is-refused", c.do(request{sql: keys.Replace("INSERT INTO feats VALUES (KA), (KB)")}).err, "0A000")
+	})
+	t.Run("under a COPY", func(t *testing.T) {
+		c.must("ALTER TABLE chronicle ALTER at SET DEFAULT now()")
+		_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY feats (k) FROM STDIN")
+		knownbug.Expect(t, "triggers-default-time-is-refused", err, "0A000")
+	})
 }
 
 // An insert whose trigger waits on the first shard must hold no such lock on the second.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 )
 
@@ -169,6 +170,42 @@ func TestASlowShardLeavesThePoolToTheOthers(t *testing.T) {
 		}
 	})
 	require.Zero(t, slow.refused, "once it has recovered")
+}
+
+// Two sound shards take turns on one core, and a closed loop sends the first two requests in three.
+func TestTheBusierShardOfAFullMachineIsNotRefused(t *testing.T) {
+	s, a := newSale(), newApplication(64)
+	var queues [2][]func()
+	var refusal error
+	var ask func(*Connection)
+	ask = func(c *Connection) {
+		key, asked := s.keyOn(0, 0, 1), s.elapsed
+		shard := int(key % shards)
+		visit, err := s.Enter(s.now(), c, Request{Pool: a.id, Shard: shard, Key: key, Epoch: 1})
+		if err != nil {
+			refusal = err
+			return
+		}
+		queues[shard] = append(queues[shard], func() {
+			visit.Waited = s.elapsed - asked
+			visit.Leave(s.now())
+			ask(c)
+		})
+	}
+	for _, c := range a.idle {
+		ask(c)
+	}
+	turn := 0
+	s.run(10*time.Second, func() {
+		if len(queues[1-turn]) > 0 {
+			turn = 1 - turn
+		}
+		if len(queues[turn]) > 0 {
+			s.after(trip, queues[turn][0])
+			queues[turn] = queues[turn][1:]
+		}
+	})
+	knownbug.Expect(t, "busier-shard-is-refused", refusal, ErrShard.Error())
 }
 
 func TestNothingIsRefusedIfThatHelpsNobody(t *testing.T) {

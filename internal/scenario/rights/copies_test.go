@@ -99,3 +99,17 @@ func (p parties) aKeyThatMeetsCodeLeavesOtherCopiesToTheClient() {
 	p.shop.ask("BEGIN; INSERT INTO pairs VALUES (2); INSERT INTO halves VALUES (2)", write)
 	knownbug.Expect(p, "unrelated-key-takes-copies-from-the-client", p.shop.Exec(p.Context(), inCode(write)).Close(), "different answers")
 }
+
+func (p parties) aCascadesLockRunsNoCodeAsTheClient() {
+	p.onlyAsShop()
+	p.billing.ask("CREATE TABLE plans (id int PRIMARY KEY); SELECT zoneproof.reference_table('plans'); GRANT REFERENCES ON plans TO shop", "INSERT INTO plans VALUES (1)")
+	p.shop.ask(`CREATE TABLE boxes (id int PRIMARY KEY); CREATE INDEX ON boxes ((id + as_shop())); SELECT zoneproof.reference_table('boxes');
+		CREATE TABLE hires (k int, box int REFERENCES boxes); SELECT zoneproof.shard_table('hires', 'k');
+		CREATE TABLE deals (id int REFERENCES plans ON UPDATE CASCADE); SELECT zoneproof.reference_table('deals');
+		CREATE FUNCTION hold_boxes() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM boxes FOR UPDATE; RETURN new; END';
+		CREATE TRIGGER hold_boxes BEFORE UPDATE ON deals FOR EACH ROW EXECUTE FUNCTION hold_boxes()`, "INSERT INTO boxes VALUES (1)", "INSERT INTO deals VALUES (1)",
+		"GRANT ALL ON boxes, deals TO billing; ALTER TABLE boxes ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON boxes USING (true)")
+	defer p.billing.ask("DROP TABLE plans")
+	defer p.shop.ask("DROP TABLE deals, hires, boxes; DROP FUNCTION hold_boxes")
+	knownbug.Expect(p, "cascades-lock-runs-code-as-the-client", p.billing.Exec(p.Context(), "UPDATE plans SET id = 2").Close(), "ran as billing")
+}

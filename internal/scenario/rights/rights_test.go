@@ -73,6 +73,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("with a definer", parties.aDefinersWriteIsNotCheckedAsItsCaller)
 	run("with a definer's hidden rows", parties.aWriteByNameLeavesADefinersRowsToTheOwner)
 	run("with a lock in a definer", parties.aDefinersLockRunsNoCodeAsItsCaller)
+	run("with a lock in a cascade", parties.aCascadesLockRunsNoCodeAsTheClient)
 	run("with an unrelated definer", parties.anUnrelatedDefinerRefusesNoLock)
 	run("with a key that meets code", parties.aKeyThatMeetsCodeLeavesOtherCopiesToTheClient)
 	run("with a hidden condition", parties.aConditionThatCannotBeNamedRefusesNoUpdate)

@@ -54,6 +54,26 @@ func testDefaultKeyBehindMigration(s stage) {
 	knownbug.Expect(s, "deadlocks-outside-the-transaction", behindMigration("", copyOf(10_000)), deadlock)
 }
 
+// A shard that is behind catches up before the statement runs, and so locks the sequence before a trigger locks its table.
+// Routers also spread levels in the background, so the insert follows the draws at once, and has many tries.
+func testTriggersDrawBehindARestart(s stage) {
+	s.owner.must(`CREATE TABLE log (k int, id serial); SELECT zoneproof.shard_table('log', 'k');
+		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (new.k); RETURN NULL; END';
+		CREATE TRIGGER record AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION record()`)
+	defer s.owner.must("DROP TABLE log; DROP FUNCTION record CASCADE")
+	app, migration, awaitBlocked := s.patient(), s.patient(), s.blockedOn(1)
+	var err error
+	for try := 0; try < 30 && err == nil; try++ {
+		migration.must("BEGIN; LOCK log")
+		logged := app.start("BEGIN; SELECT nextval('log_id_seq') FROM generate_series(1, 9); COMMIT; UPDATE t SET v = 1 WHERE k = KB")
+		awaitBlocked(1)
+		if outcomes := <-migration.start("TRUNCATE log RESTART IDENTITY; COMMIT") + " " + <-logged; strings.Contains(outcomes, deadlock) {
+			err = errors.New(outcomes)
+		}
+	}
+	knownbug.Expect(s, "trigger-locks-a-sequence-before-its-table", err, deadlock)
+}
+
 // On shard 0, one PostgreSQL has the whole cycle, but each session has two backends there.
 func testSessionLockAndRow(s stage) {
 	for shard, key := range []string{"KA", "KB"} {

@@ -2,10 +2,12 @@ package devtest
 
 import (
 	"net"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/stop"
 )
 
@@ -26,17 +28,23 @@ func (c *Cluster) StopAt(point stop.Point) (await func() (release func())) {
 func (c *Cluster) StopAllAt(point stop.Point) (next func() (release func()), lift func()) {
 	c.t.Helper()
 	c.requireOwner()
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: point.Socket(c.StopName())})
-	require.NoError(c.t, err)
+	return StopAllAt(c.t, c.Cluster, point)
+}
+
+// StopAllAt is [Cluster.StopAllAt] for a cluster that another process supervises.
+func StopAllAt(t testing.TB, cluster *dev.Cluster, point stop.Point) (next func() (release func()), lift func()) {
+	t.Helper()
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: point.Socket(cluster.StopName())})
+	require.NoError(t, err)
 	lift = func() { _ = listener.Close() }
-	c.t.Cleanup(lift)
+	t.Cleanup(lift)
 	return func() func() {
-		c.t.Helper()
-		require.NoError(c.t, listener.SetDeadline(time.Now().Add(time.Minute)))
+		t.Helper()
+		require.NoError(t, listener.SetDeadline(time.Now().Add(time.Minute)))
 		held, err := listener.Accept()
-		require.NoError(c.t, err, "nothing came to %s", point)
+		require.NoError(t, err, "nothing came to %s", point)
 		release := func() { _ = held.Close() }
-		c.t.Cleanup(release)
+		t.Cleanup(release)
 		return release
 	}, lift
 }

@@ -43,6 +43,7 @@ type Disk struct {
 	listener  int // -1 once closed
 	condition Condition
 	held      []notification
+	syncs     int
 }
 
 // Start starts a command whose disk is the given folder, named without links.
@@ -87,6 +88,13 @@ func (d *Disk) Condition() Condition {
 	return d.condition
 }
 
+// Syncs counts those that the tree has asked for.
+func (d *Disk) Syncs() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.syncs
+}
+
 // Set changes the condition. The calls that a stall held then meet the new one.
 func (d *Disk) Set(condition Condition) {
 	d.mu.Lock()
@@ -115,6 +123,9 @@ func (d *Disk) serve() {
 func (d *Disk) decide(call notification) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if call.isSync() {
+		d.syncs++
+	}
 	condition := d.condition
 	if condition != Sound {
 		path, _ := os.Readlink(call.file()) // the caller may be gone
@@ -125,9 +136,13 @@ func (d *Disk) decide(call notification) {
 	d.treat(call, condition)
 }
 
+func (n notification) isSync() bool {
+	return n.number == unix.SYS_FSYNC || n.number == unix.SYS_FDATASYNC
+}
+
 // treat answers a call, or holds it. The caller holds mu.
 func (d *Disk) treat(call notification, condition Condition) {
-	switch syncs := call.number == unix.SYS_FSYNC || call.number == unix.SYS_FDATASYNC; {
+	switch syncs := call.isSync(); {
 	case condition == Failing && syncs:
 		respond(d.listener, response{id: call.id, errno: -int32(unix.EIO)})
 	case condition == Stalled:
