@@ -31,9 +31,9 @@ type measurement struct {
 	served        int // requests that ended in the span
 	failed        int // attempts
 	// Of the requests that were due in the span. With several sales, the worst.
-	p50, p99 time.Duration
-	sales    []*sale
-	tuning   tuning // of a closed loop that was tuned
+	p50, p99, medianCheckout time.Duration
+	sales                    []*sale
+	tuning                   tuning // of a closed loop that was tuned
 }
 
 // steady describes a sale with no faults, on one shard of the peer's or all of zoneproof's.
@@ -77,6 +77,7 @@ func (t *trial) measure(ctx context.Context, span time.Duration, configs ...onsa
 		m.served += s.history.Measure(func(r *onsale.Request) bool { return from <= r.End() && r.End() < until }).All.Served
 		due := s.due(from, until)
 		m.p50, m.p99, m.failed = max(m.p50, due.All.P50), max(m.p99, due.All.P99), m.failed+failures(due)
+		m.medianCheckout = max(m.medianCheckout, due.Checkouts.P50)
 	}
 	if m.served == 0 {
 		return nil, errNoneServed
@@ -179,6 +180,9 @@ func (t *trial) report(what string, m *measurement) {
 	var waits string
 	if m.p99 > 0 {
 		waits = fmt.Sprintf(", p50 %.1f ms, p99 %.1f ms", millis(m.p50), millis(m.p99))
+	}
+	if m.medianCheckout > 0 {
+		waits += fmt.Sprintf(", median checkout %.1f ms", millis(m.medianCheckout))
 	}
 	line := fmt.Sprintf("%s: %.0f/s%s, %.0f µs each (%s), cores %.0f%% busy, generator's %.0f%%",
 		what, m.rate(), waits, m.cpu(), strings.Join(shares, ", "),

@@ -42,7 +42,7 @@ var (
 	zoneFrozen       = lostZoneRows("frozen")
 	zoneCutOff       = lostZoneRows("cut off")
 	zoneDead         = lostZoneRows("killed")
-	zoneReturns      = faultRows("returning", 500)
+	zoneReturns      = faultRows("returning", 350)
 	zoneFar          = faultRows("40 ms away", 1500)
 	zoneLossy        = faultRows("losing 3%", 1500)
 	allSwitched      = plannedRows("all switched over", target{atMost, 250, false})
@@ -63,8 +63,8 @@ func faultRows(name string, worst float64) stallRows {
 }
 
 func lostZoneRows(name string) stallRows {
-	rows := faultRows(name, 750)
-	rows.longest = append(rows.longest, &row{name: name + ": median, ms", target: target{atMost, 500, false}})
+	rows := faultRows(name, 600)
+	rows.longest = append(rows.longest, &row{name: name + ": median, ms", target: target{atMost, 300, false}})
 	return rows
 }
 
@@ -88,8 +88,8 @@ func (o *ordeal) report() {
 		}
 		report := o.history.Measure(func(r *onsale.Request) bool { return p.from <= r.End() && r.End() < until })
 		longest := report.Stall.Longest()
-		o.trial.say("%s, %d offered: longest checkout %.0f ms (%s), p99 %.0f ms; %d in doubt; errors %v",
-			p.name, o.Rate, millis(longest.Wait), o.course(longest, p.from), millis(report.Checkouts.P99), report.InDoubt, report.Errors)
+		o.trial.say("%s, %d offered: longest checkout %.0f ms (%s), median %.1f ms, p99 %.0f ms; %d in doubt; errors %v",
+			p.name, o.Rate, millis(longest.Wait), o.course(longest, p.from), millis(report.Checkouts.P50), millis(report.Checkouts.P99), report.InDoubt, report.Errors)
 		for _, r := range p.rows.longest {
 			o.trial.note(r, millis(longest.Wait))
 		}
