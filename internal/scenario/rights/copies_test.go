@@ -110,6 +110,16 @@ func (p parties) aCascadesLockRunsNoCodeAsTheClient() {
 		CREATE TRIGGER hold_boxes BEFORE UPDATE ON deals FOR EACH ROW EXECUTE FUNCTION hold_boxes()`, "INSERT INTO boxes VALUES (1)", "INSERT INTO deals VALUES (1)",
 		"GRANT ALL ON boxes, deals TO billing; ALTER TABLE boxes ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON boxes USING (true)")
 	defer p.billing.ask("DROP TABLE plans")
-	defer p.shop.ask("DROP TABLE deals, hires, boxes; DROP FUNCTION hold_boxes")
-	knownbug.Expect(p, "cascades-lock-runs-code-as-the-client", p.billing.Exec(p.Context(), "UPDATE plans SET id = 2").Close(), "ran as billing")
+	defer p.shop.ask("DROP TABLE deals, hires, boxes; DROP FUNCTION IF EXISTS hold_boxes, twice")
+	p.billing.refused("UPDATE plans SET id = 2", "the role cannot lock these rows")
+	p.shop.ask("ALTER TABLE boxes DISABLE ROW LEVEL SECURITY")
+	p.billing.ask("UPDATE plans SET id = 2")
+
+	p.shop.ask(`ALTER TABLE boxes ENABLE ROW LEVEL SECURITY; DROP TRIGGER hold_boxes ON deals; DROP INDEX boxes_expr_idx;
+		CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1; CREATE INDEX ON boxes (twice(id)); CREATE INDEX ON deals (twice(id))`)
+	const lock = "SELECT FROM boxes FOR UPDATE"
+	p.billing.ask("BEGIN", lock, "COMMIT")
+	defer p.billing.ask("ROLLBACK")
+	p.billing.ask("BEGIN; INSERT INTO plans VALUES (3)")
+	knownbug.Expect(p, "cascades-lock-runs-code-as-the-client", p.billing.Exec(p.Context(), lock).Close(), "the role cannot lock these rows")
 }

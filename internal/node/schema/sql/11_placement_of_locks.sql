@@ -52,6 +52,9 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF zoneproof.is_locked_as_owner(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
         RETURN QUERY SELECT * FROM zoneproof.continue_as_owner('held_rows', ARRAY[target, addresses::pg_catalog.text]);
+    ELSIF zoneproof.is_left_to_owner(target::pg_catalog.regclass) AND zoneproof.has_crossed_owners() THEN -- the client may never have named it
+        PERFORM zoneproof.refuse(pg_catalog.format('the role cannot lock these rows of %s on the other shards', target),
+            'After DDL, or a write at either end of a foreign key between two owners, it must be able to read every row. Or use FOR NO KEY UPDATE.');
     ELSE
         RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*), $3)::pg_catalog.text
             FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED', target)
