@@ -16,6 +16,7 @@ import (
 //
 // Nor may one snapshot have a commit that followed from one which another lacks. None can if there has
 // been no commit of any kind. Otherwise each primary keeps a reply hold until all have their snapshots.
+// A statement for which replicas would have done is promised no such order. So it passes by their test, with no hold.
 
 // A shard that doesn't answer holds up commits on the others, so the first hold is short.
 const minHold, maxHold = 50 * time.Millisecond, time.Second
@@ -33,6 +34,8 @@ type Reading struct {
 	Rows *footprint.Footprint
 	// Pauses says that its requests stop once they have their snapshots.
 	Pauses bool
+	// AnyOrder says that replicas would have done.
+	AnyOrder bool
 	// RoundTrip is the longest to its shards, or zero if no courier can serve them.
 	RoundTrip time.Duration
 
@@ -97,7 +100,8 @@ func (r *Reading) agree(deadline time.Time, observed bool) (round Round, tellers
 		if cut.Errand != nil {
 			r.Counts.noteErrand(stamped && !broken)
 		}
-		if held && calm && (cut.ReplyHold > 0 || still(known, all)) || stamped && ordered && !broken {
+		inOrder := held && calm && (cut.ReplyHold > 0 || still(known, all)) || stamped && ordered && !broken
+		if inOrder || r.AnyOrder && cut.ReplyHold == 0 && Agree(round, began) {
 			return round, tellers, nil
 		}
 		if err := round.Skip(); err != nil {
@@ -117,7 +121,7 @@ func (r *Reading) plainCut() wire.Cut { return wire.Cut{Pause: r.Pauses, Quiet: 
 // nextCut returns that of the next round. It has a stamp, or an errand for one, if it is given a round to follow.
 func (r *Reading) nextCut(last Round, observed bool) (cut wire.Cut, err error) {
 	cut, couriers := r.plainCut(), r.hasCouriers()
-	if last != nil || !observed && !couriers {
+	if last != nil || !observed && !couriers && !r.AnyOrder {
 		cut.ReplyHold = r.patience
 	}
 	switch {

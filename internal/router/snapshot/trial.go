@@ -15,18 +15,21 @@ type Trial struct {
 	counts *Counts
 	shards []int
 	known  map[int]wire.Commits
+	// anyOrder is as in a [Reading].
+	anyOrder bool
+	began    time.Time
 }
 
 // NewTrial comes before the attempt. It returns nil if that would likely fail. On shards that are being written
 // it needs reply holds for as long as it runs, so mayHold is then asked whether that will be brief.
-func (c *Counts) NewTrial(shards []int, mayHold func() bool) *Trial {
+func (c *Counts) NewTrial(shards []int, anyOrder bool, mayHold func() bool) *Trial {
 	c.mu.Lock()
-	racing, written := time.Since(c.raced) < raceMemory, len(shards) > 1 && time.Since(c.changed) < raceMemory
+	racing, written := time.Since(c.raced) < raceMemory, !anyOrder && len(shards) > 1 && time.Since(c.changed) < raceMemory
 	c.mu.Unlock()
 	if racing || written && !mayHold() {
 		return nil
 	}
-	t := &Trial{counts: c, shards: shards, known: c.of(shards)}
+	t := &Trial{counts: c, shards: shards, known: c.of(shards), anyOrder: anyOrder, began: time.Now()}
 	if written {
 		t.Cut = wire.Cut{ReplyHold: minHold, Whole: true}
 	}
@@ -38,7 +41,7 @@ func (t *Trial) Passed(round Round) bool {
 	all := round.Standings()
 	calm, _ := t.counts.compare(t.known, all)
 	if !t.Cut.Whole {
-		return calm && still(t.known, all)
+		return calm && still(t.known, all) || t.anyOrder && Agree(round, t.began)
 	}
 	outside := func(shard int) bool { return !slices.Contains(t.shards, shard) }
 	leaked := slices.ContainsFunc(round.EndReplyHolds(endPatience), func(h wire.HeldReplies) bool { return !h.Intact || slices.ContainsFunc(h.Tellers, outside) })

@@ -17,7 +17,7 @@ func (r indexReader) Map() *owners.Map                 { return r.co.View.Map() 
 func (r indexReader) AllShards() []int                 { return r.co.AllShards() }
 func (r indexReader) AvailableShard(preferred int) int { return r.co.AvailableShard(preferred) }
 
-func (r indexReader) OnPrimaries() bool { return r.co.Tx.onPrimaries }
+func (r indexReader) OnPrimaries() bool { return r.co.Tx.OnPrimaries() }
 
 func (r indexReader) Wide() bool { return r.co.Tx.Wide() }
 

@@ -54,6 +54,11 @@ func (co *Coordinator) mayStartAnew(next []wire.Step) bool {
 
 // ReadsReplicas reports whether new parts may open on replicas. Lone says that their statement is all of its transaction.
 func (s *State) ReadsReplicas(lone bool) bool {
+	return !s.Tx.leftReplicas && s.replicasWouldDo(lone)
+}
+
+// replicasWouldDo reports whether a statement is promised only what replicas give, wherever it reads.
+func (s *State) replicasWouldDo(lone bool) bool {
 	if s.needsPrimaries() || s.modes().Isolation == serializable {
 		return false
 	}

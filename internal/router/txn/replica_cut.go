@@ -57,7 +57,7 @@ func (r *reader) takeOnReplicas(reading *snapshot.Reading) (round, error) {
 		}
 		return taken.(round), err
 	}
-	tx.KeepToPrimaries()
+	tx.LeaveReplicas()
 	for _, shard := range bound { // so that one retry is enough
 		co.fleet.Shun(shard)
 	}

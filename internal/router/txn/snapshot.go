@@ -17,7 +17,7 @@ func (co *Coordinator) Trial(shards []int, whole, quick bool, run func() error) 
 	if co.ReadsReplicas(whole) {
 		return co.tryReplicas(run)
 	}
-	trial := co.commits.NewTrial(shards, func() bool { return quick && snapshot.Near(co.fleet.RoundTrip(shards)) })
+	trial := co.commits.NewTrial(shards, co.replicasWouldDo(whole), func() bool { return quick && snapshot.Near(co.fleet.RoundTrip(shards)) })
 	if trial == nil {
 		return false, nil
 	}
@@ -66,6 +66,7 @@ func (r *reader) take(pauses bool) (round, error) {
 			return taken, err
 		}
 	}
+	reading.AnyOrder = r.co.replicasWouldDo(r.whole)
 	taken, err := reading.Take()
 	if err != nil {
 		return nil, err

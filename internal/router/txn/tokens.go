@@ -59,7 +59,7 @@ func (x *exchange) mayWrite() bool {
 func (x *exchange) outgrewReplica() bool {
 	co, p := x.co, x.part
 	return !x.opens && p.replica && p.stream.OnReplica() &&
-		(co.token.After(p.shard) > p.open.After || co.token.MustCatchUp(p.shard) || co.needsPrimaries() || x.mapLags())
+		(co.token.After(p.shard) > p.open.After || co.token.MustCatchUp(p.shard) || co.needsPrimaries() || co.Tx.leftReplicas || x.mapLags())
 }
 
 // noteSight follows each reply.

@@ -81,6 +81,8 @@ type transaction struct {
 	tied bool
 	// mayWrite says that some statement was not proved only to read, and onPrimaries that no replica will do from now on.
 	mayWrite, onPrimaries bool
+	// leftReplicas says that it reads primaries only because replicas have failed it. It is promised no more than before.
+	leftReplicas bool
 	// tentative says that the work of the requests at hand may yet be discarded, and so ties no part.
 	tentative bool
 	// onlyReads says that there has been a statement, and that each was so proved.
@@ -376,6 +378,9 @@ func (tx *transaction) Define(version uint64) { tx.ddl, tx.version = true, versi
 // KeepToPrimaries has it read no replica from now on.
 func (tx *transaction) KeepToPrimaries() { tx.onPrimaries = true }
 
+// LeaveReplicas does that for a transaction which they have failed, but whose answers they could have given.
+func (tx *transaction) LeaveReplicas() { tx.leftReplicas = true }
+
 // NoteUnnamedPortal is told whether the client may yet read that on a shard.
 func (tx *transaction) NoteUnnamedPortal(open bool) { tx.unnamedOpen = open }
 
@@ -393,7 +398,7 @@ func (tx *transaction) Limit(limit time.Duration, cause *pgconn.PgError) Deadlin
 func (tx *transaction) Explicit() bool     { return tx.explicit }
 func (tx *transaction) Failed() bool       { return tx.failed }
 func (tx *transaction) DDL() bool          { return tx.ddl }
-func (tx *transaction) OnPrimaries() bool  { return tx.onPrimaries }
+func (tx *transaction) OnPrimaries() bool  { return tx.onPrimaries || tx.leftReplicas }
 func (tx *transaction) UnnamedOpen() bool  { return tx.unnamedOpen }
 func (tx *transaction) Deadline() Deadline { return tx.deadline }
 

@@ -25,7 +25,7 @@ func (r *Restarts) Begin() { r.began = time.Now() }
 // Allow reports whether a statement may start over after an error.
 func (r *Restarts) Allow(s *Env, err error) bool {
 	if errors.Is(err, txn.ErrReplicaLost) && !s.Tx.OnPrimaries() {
-		s.Tx.KeepToPrimaries()
+		s.Tx.LeaveReplicas()
 		return true
 	}
 	if _, hasCode := errors.AsType[*pgconn.PgError](err); err == nil || hasCode || txn.IsStale(err) || errors.Is(err, errMergesBusy) {
