@@ -53,3 +53,29 @@ A statement also takes its snapshots once more if a seat's epoch ended under the
 | Checkouts' p99 | 19 to 51 | 21 to 86 |
 
 The checkouts' p99 went with their median, which the host moved between 3 and 5 ms for both builds. So a small cost is not ruled out.
+
+## Primaries in the place of replicas
+
+**Problem.** A statement whose replicas could not agree, or were lost, read primaries as any other does: under reply holds. Those keep a query from seeing a commit without an earlier one, which a replica read is never promised.
+On [256 shards](fleet-256.md#what-was-found), just after a zone's return, a few such lookups delayed the commits of all shards for 10 s.
+
+| Option | Verdict |
+|---|---|
+| A rewound seat learns its calm from its leader | It would spare these lookups the primaries, but needs a new message and a proof about another seat's log |
+| A returned replica takes no reads for 5 s | It mends one cause of several |
+| **Judge the primaries' snapshots by the replicas' test** | Chosen. It needs nothing new from a node |
+
+**Proof.** It is the one above, which holds for any mixture of replicas and primaries. A primary's lag is zero, and its calm outlasts failovers, so the test passes unless a commit across shards is really near. If one is, the statement goes on with stamps and holds as before.
+A transaction that comes to need the primaries, as by a lock, gets all of rule 20 from then on.
+
+Eight shards, 1,000 requests a second, and half of the buyers looking up. One shard's links to the routers take 150 ms each way. Each zone in turn is frozen for 3 s, and these are the 8 s after each return, in three runs each, alternately.
+The machine was overloaded by other work.
+
+| ms, over nine returns | Before | Now |
+|---|---|---|
+| The longest lookup: median and range | 6,653 (2,584-9,226) | 2,355 (1,954-3,559) |
+| Lookups' p99 | 1,867 (1,047-5,985) | 1,430 (957-1,911) |
+| The p99 of the other shards' checkouts | 318 (256-356) | 196 (94-346) |
+| Their longest | 442 (353-628) | 439 (333-477) |
+
+The lookups' gain is clear. The checkouts' is within this machine's noise: one of the new build's three runs was as slow as the old one's.
