@@ -100,8 +100,7 @@ func (r *Reading) agree(deadline time.Time, observed bool) (round Round, tellers
 		if cut.Errand != nil {
 			r.Counts.noteErrand(stamped && !broken)
 		}
-		inOrder := held && calm && (cut.ReplyHold > 0 || still(known, all)) || stamped && ordered && !broken
-		if inOrder || r.AnyOrder && cut.ReplyHold == 0 && Agree(round, began) {
+		if held && calm && (cut.ReplyHold > 0 || still(known, all)) || stamped && ordered && !broken || r.passesAsReplicas(&cut, round, began) {
 			return round, tellers, nil
 		}
 		if err := round.Skip(); err != nil {
@@ -114,6 +113,10 @@ func (r *Reading) agree(deadline time.Time, observed bool) (round Round, tellers
 			return nil, nil, errNoSnapshot
 		}
 	}
+}
+
+func (r *Reading) passesAsReplicas(cut *wire.Cut, round Round, sent time.Time) bool {
+	return r.AnyOrder && cut.ReplyHold == 0 && Agree(round, sent)
 }
 
 func (r *Reading) plainCut() wire.Cut { return wire.Cut{Pause: r.Pauses, Quiet: !r.Pauses} }
