@@ -6,12 +6,8 @@ const (
 	objectTypes = `(24|1008|220[2-9]|221[01]|373[45]|3769|3770|4089|4090|409[67]|419[12])`
 	// ObjectConstant has such a type, or a user's that may hold one.
 	ObjectConstant = `:consttype (` + objectTypes + `|\d{5,}) `
-	// madeObject is a cast from a number, in an expression that reads no column.
-	madeObject = `^(?!.*\{VAR ).*(:resulttype ` + objectTypes + ` :resulttypmod -1 :resultcollid 0 :relabelformat|:funcid (313|1287) :funcresulttype ` + objectTypes + ` )`
-	// userNumber is the value of a constant from 16384 up.
-	userNumber = `[^[{}]*\[ -?\d+ (?!([1-5]?\d|6[0-3]) 0 0 )[^]]*\]\}`
-	// comparedObject is such a number that is taken for an OID, or an array of OIDs, beside an object.
-	comparedObject = `^(?=.*:(vartype|resulttype|typeId) ` + objectTypes + ` ).*:consttype (1028 |26 ` + userNumber + `|23 ` + userNumber + ` :resulttype (26|` + objectTypes + `) )`
+	// converts is a conversion that may be from or to an OID, or a constant that is one.
+	converts = `^(?=.*[tT]ype(Id)? (26|1028|` + objectTypes + `|\d{5,}) ).*(RELABELTYPE|COERCEVIAIO|:funcid (313|128[78]) |:consttype (26|1028) |:funcresulttype ` + objectTypes + ` )`
 )
 
 // StoredExpressions is a FROM list of all that the schema has. Class and object name the definition, and id is what spells it.
@@ -25,9 +21,17 @@ const StoredExpressions = `(
 	UNION ALL SELECT xmin, tableoid, oid, '', 0, proargdefaults FROM pg_catalog.pg_proc
 	UNION ALL SELECT xmin, 'pg_catalog.pg_class'::pg_catalog.regclass, indexrelid, '', indrelid, indexprs FROM pg_catalog.pg_index
 	UNION ALL SELECT xmin, 'pg_catalog.pg_class'::pg_catalog.regclass, indexrelid, '', indrelid, indpred FROM pg_catalog.pg_index
+	UNION ALL SELECT xmin, 'pg_catalog.pg_class'::pg_catalog.regclass, partrelid, '', partrelid, partexprs FROM pg_catalog.pg_partitioned_table
 	UNION ALL SELECT xmin, tableoid, oid, '', polrelid, polqual FROM pg_catalog.pg_policy
 	UNION ALL SELECT xmin, tableoid, oid, '', polrelid, polwithcheck FROM pg_catalog.pg_policy
 ) AS stored (author, class, object, kind, id, node), CAST(node AS pg_catalog.text) AS tree`
 
-// KeepsNumber is true of one that gives a number for an object, and so is right on one shard at most. Views may, since each query of one is judged.
-const KeepsNumber = `pg_catalog.regexp_like(tree, '` + madeObject + `|` + comparedObject + `') AND kind OPERATOR(pg_catalog.<>) ALL ('{rule,body}')`
+// ConversionsSQL is a query for tree.KeepingNumbers, of the definitions that a WHERE clause picks.
+// It leaves out views and the bodies of functions, since each use of those is judged.
+func ConversionsSQL(where string) string {
+	return `SELECT pg_catalog.json_build_object(
+	'trees', pg_catalog.json_agg(pg_catalog.json_build_object('name', pg_catalog.pg_describe_object(class, object, 0), 'tree', tree)),
+	'domains', CASE WHEN pg_catalog.count(*) OPERATOR(pg_catalog.>) 0 THEN ARRAY(SELECT oid::pg_catalog.int8 FROM pg_catalog.pg_type
+		WHERE typtype OPERATOR(pg_catalog.=) 'd' AND pg_catalog.regexp_like(pg_catalog.pg_basetype(oid)::pg_catalog.oid::pg_catalog.text, '^(26|` + objectTypes + `)$')) END)
+FROM ` + StoredExpressions + where + ` AND kind OPERATOR(pg_catalog.<>) ALL ('{rule,body}') AND pg_catalog.regexp_like(tree, '` + converts + `')`
+}

@@ -15,6 +15,7 @@ import (
 	"zoneproof/internal/owners"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/sql/tree"
 	"zoneproof/internal/wire"
 )
 
@@ -146,8 +147,18 @@ func (p *joinPart) answer(node JoinNode, rows *holds.Holds, call *wire.JoinCall)
 	return answer, err
 }
 
-const numberedSQL = "SELECT coalesce(string_agg(DISTINCT pg_describe_object(class, object, 0), ', '), '') FROM " + catalog.StoredExpressions +
-	" WHERE object >= 16384 AND " + catalog.KeepsNumber
+// requireNoNumbers is for a lone shard, since only that has let DDL store them.
+func (p *joinPart) requireNoNumbers() error {
+	document, err := p.value(p.life, catalog.ConversionsSQL(" WHERE object >= 16384"))
+	if err != nil {
+		return err
+	}
+	numbered, err := tree.KeepingNumbers(document)
+	if numbered != nil {
+		return lastingError("these take a number for an OID or the reverse, which would mean another object on a second shard, so give its name: " + strings.Join(numbered, ", "))
+	}
+	return err
+}
 
 // begin has the new shard prove that it has not joined, since it will run a router's scripts.
 func (p *joinPart) begin(node JoinNode, call *wire.JoinCall) (version string, err error) {
@@ -166,11 +177,9 @@ func (p *joinPart) begin(node JoinNode, call *wire.JoinCall) (version string, er
 	if err != nil || call.Again {
 		return version, err
 	}
-	if call.Shard == 1 { // only a lone shard has let DDL store them
-		if numbered, err := p.value(p.life, numberedSQL); err != nil {
+	if call.Shard == 1 {
+		if err := p.requireNoNumbers(); err != nil {
 			return "", err
-		} else if numbered != "" {
-			return "", lastingError("these give a number for a regclass or the like, which would mean another object on a second shard, so give its name: " + numbered)
 		}
 	}
 	stopped, err := schema.SequencesStillStopped(p.life, p.conn)

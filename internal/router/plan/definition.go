@@ -156,6 +156,7 @@ func (d rowCode) alter(stmt *pg.AlterTableStmt) {
 			if d.walk(n, node); (d.Has(effect.Clock) || d.Names.IsTimeType(using.GetTypeName()) && mentionsTimeWord(using.GetRawDefault())) && table.Key != "" {
 				d.RefuseIfSharded(sqlerr.Unsupported("USING the current time on a sharded table", "Each shard has its own. Write the time as a literal."))
 			}
+			d.objects.retype(n, table, command.GetName(), using)
 			if d.Has(effect.NamesTransaction) && table.Key != "" {
 				d.RefuseIfSharded(sqlerr.Unsupported("USING the transaction's id on a sharded table", "Each shard has its own. Write a literal."))
 			}

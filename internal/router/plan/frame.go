@@ -66,6 +66,11 @@ type frame struct {
 	// into has the targets of the query that is being read, and result stands for what a function returns.
 	into   []reference
 	result *variable
+	// givesOIDs is what oidResults says of the function, and returning is set within a RETURN QUERY.
+	givesOIDs []bool
+	returning bool
+	// counters are the variables of loops over integers.
+	counters []string
 	// table is the one that fired it, whose rows it sees under the names rows.
 	table *catalog.Relation
 	rows  []string
@@ -112,7 +117,7 @@ func (c code) functionFrame(function *catalog.Function) *frame {
 	f.names = naming.New(f.names.Index, Scope{SearchPath: path, Role: role})
 	f.ownSettings = f.ownSettings || !f.names.AgreesWith(c.Names)
 	f.result = &variable{keyType: terse.Choose(function.GivesInteger, catalog.IntegerKey, ""), object: function.Gives != ""}
-	f.result.time = function.Converts
+	f.result.time, f.givesOIDs = function.Converts, oidResults(function)
 	number := 0
 	for i, p := range function.Params {
 		v := &variable{keyType: p.KeyType, array: p.Array, outermost: true, number: p.Holds == catalog.AsNumber, object: p.Holds == catalog.AsObject}

@@ -14,6 +14,8 @@ import (
 	"zoneproof/internal/terse"
 )
 
+const firstUserOID = 16384
+
 var (
 	objectTypes = terse.SetOf(`regclass regcollation regconfig regdictionary regnamespace regoper regoperator regproc regprocedure regrole regtype`)
 	// objectFunctions give objects.
@@ -30,7 +32,7 @@ var (
 
 var (
 	objectLineage = confine.Lineage{Object: true}
-	// A number in a catalog, or in a column whose type is not oid, is taken for its shard's own.
+	// A number in a catalog, or in a column whose type is not known, is taken for its shard's own.
 	storedLineage = confine.Lineage{Number: true}
 )
 
@@ -57,8 +59,12 @@ func (o *objectUses) lineageOfOne(n *confine.Namespace, node *pg.Node) confine.L
 	}
 	switch e := expression.(type) {
 	case *pg.A_Const:
-		return confine.Lineage{Literal: !e.GetIsnull(), Foreign: e.GetFval() != nil || MayHoldOID(ast.TextOf(e))}
+		isBound := o.frame != nil && e.GetIval().GetIval() == firstUserOID // as in oid >= 16384
+		return confine.Lineage{Literal: !e.GetIsnull(), Foreign: !isBound && (e.GetFval() != nil || MayHoldOID(ast.TextOf(e)))}
 	case *pg.ParamRef:
+		if o.frame != nil {
+			return o.lineageOfVariable("$" + strconv.Itoa(int(e.GetNumber())))
+		}
 		return confine.Lineage{Params: []int{int(e.GetNumber()) - 1}}
 	case *pg.ColumnRef:
 		return o.lineageOfColumn(n, e)
@@ -109,7 +115,7 @@ func (o *objectUses) lineageOfCast(n *confine.Namespace, typeName string, arg *p
 		return confine.Lineage{}
 	case numberTypes[typeName]:
 		l := o.lineageOf(n, arg)
-		l.Number = true
+		l.Number, l.Foreign = true, l.Foreign || typeName != "oid" && !l.Object && !l.Literal && l.Params == nil
 		return l
 	}
 	return confine.UnknownLineage
@@ -125,8 +131,12 @@ func (o *objectUses) lineageOfCall(n *confine.Namespace, call *pg.FuncCall) conf
 		return o.lineageOf(n, call.GetArgs()...)
 	case slices.ContainsFunc(o.Names.Candidates(name), func(f *catalog.Function) bool { return f.Gives == catalog.AsNumber || f.Gives == catalog.AsObject }):
 		return objectLineage
-	case textFunctions[name.Builtin()] || o.Names.Candidates(name) != nil: // code deals in its shard's own numbers
+	case slices.ContainsFunc(o.Names.Candidates(name), func(f *catalog.Function) bool { return f.GivesInteger }):
+		return holdsForeign()
+	case textFunctions[name.Builtin()] || o.Names.Candidates(name) != nil: // which gives no integer
 		return confine.Lineage{}
+	case o.frame != nil && readsCatalog(name.Builtin()):
+		return storedLineage
 	}
 	return confine.UnknownLineage
 }
@@ -142,6 +152,9 @@ func (o *objectUses) lineageOfColumn(n *confine.Namespace, ref *pg.ColumnRef) (a
 	}
 	if isRowVersion(o.Findings, n, ref) {
 		return confine.Lineage{Foreign: true, Version: true}
+	}
+	if o.namesVariable(n, ref) {
+		return o.lineageOfVariable(name.Schema, name.Name)
 	}
 	if name.Schema != "" {
 		columns, _ := o.Qualifier(n, ref)
@@ -163,7 +176,10 @@ func (o *objectUses) lineageOfColumn(n *confine.Namespace, ref *pg.ColumnRef) (a
 			}
 		}
 	}
-	return terse.Choose(found, all, confine.UnknownLineage)
+	if !found {
+		return o.lineageOfVariable(name.Schema, name.Name)
+	}
+	return all
 }
 
 // resultParts returns what the named columns of a function in FROM hold, as far as they can be told apart.
@@ -245,7 +261,6 @@ func fieldOf(e *pg.A_Indirection) string {
 
 // MayHoldOID is true of a number, or an array of them, unless all are below those that users' objects get.
 func MayHoldOID(text string) bool {
-	const firstUserOID = 16384
 	for item := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`{}(),"=`, r) }) {
 		if number, err := strconv.ParseInt(item, 0, 64); err == nil && (number >= firstUserOID || number < -1) {
 			return true

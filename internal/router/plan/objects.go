@@ -42,7 +42,7 @@ type objectUses struct {
 func (o *objectUses) storedColumn(name string, r *catalog.Relation) func() confine.Lineage {
 	number := slices.Contains(r.Numbers, name)
 	switch {
-	case number && r.Key == "": // every copy of a reference table has shard 0's
+	case number && r.Key == "", slices.Contains(r.Integers, name): // every copy of a reference table has shard 0's, and so has a client
 		return holdsForeign
 	case !number && !slices.Contains(r.Objects, name):
 		return holdsStored
@@ -92,9 +92,7 @@ func (o *objectUses) noteObjects(n *confine.Namespace, message proto.Message) {
 func (o *objectUses) noteObjectCast(n *confine.Namespace, cast proto.Message, typeName string, arg *pg.Node) {
 	switch {
 	case objectTypes[typeName]:
-		l := o.lineageOf(n, arg)
-		l.Object, o.metObjects = true, true
-		o.meetObjects(l)
+		o.takeForObject(o.lineageOf(n, arg))
 		delete(o.ownNumbers, ast.Unwrap(arg))
 	case nameTypes[typeName] && (!o.metObjects || !isOwnNumber(o.lineageOf(n, arg))):
 	case o.metObjects && o.lineageOf(n, arg).Object, typeName == "oid" && o.mayHideObject(arg):
@@ -184,9 +182,9 @@ func (o *objectUses) meetObjects(l confine.Lineage) {
 	}
 }
 
-// mixObjects takes that of values that get one type, which may be a number's.
+// mixObjects takes that of values that get one type, which may be a number's. Code may hold its shard's own.
 func (o *objectUses) mixObjects(l confine.Lineage) {
-	l.Foreign = l.Foreign || l.Number
+	l.Foreign = l.Foreign || l.Number && o.frame == nil
 	o.meetObjects(l)
 }
 

@@ -130,13 +130,40 @@ func (o *objectUses) noteNumberCall(n *confine.Namespace, call *pg.FuncCall) {
 				o.excuseNumbers(argumentFor(users[0], i, call.GetArgs()))
 			}
 		}
+		o.passObjects(n, users, call.GetArgs())
 	case readsCatalog(name.Builtin()):
 		o.excuseNumbers(call.GetArgs()...)
+		if objects := call.GetArgs()[:min(len(call.GetArgs()), objectArguments(name.Builtin()))]; o.frame != nil && len(objects) > 0 {
+			o.takeForObject(o.lineageOf(n, objects...))
+		}
 	case o.metObjects && !passingFunctions[name.Builtin()] && name.Builtin() != "count" && !objectTypes[name.Builtin()] &&
 		slices.ContainsFunc(call.GetArgs(), func(arg *pg.Node) bool { return isOwnNumber(o.lineageOf(n, arg)) }),
 		o.metObjects && (strings.Contains(name.Builtin(), "oid") || strings.HasSuffix(name.Builtin(), "send")) && o.lineageOf(n, call.GetArgs()...).Object:
 		o.noteOwnNumber(call)
 	}
+}
+
+// passObjects takes the arguments of a call, and the functions that it may mean.
+func (o *objectUses) passObjects(n *confine.Namespace, users []*catalog.Function, args []*pg.Node) {
+	exact := slices.DeleteFunc(slices.Clone(users), func(f *catalog.Function) bool {
+		return len(args) != len(slices.DeleteFunc(slices.Clone(f.Params), func(p catalog.Param) bool { return !f.Procedure && !isInput(p) }))
+	})
+	for _, f := range terse.Choose(len(exact) > 0, exact, users) {
+		for i, p := range f.Params {
+			if isOID(p.Holds) && isInput(p) {
+				o.takeForObject(o.lineageOf(n, terse.Choose(p.Mode == "v", args[min(i, len(args)):], []*pg.Node{argumentFor(f, i, args)})...))
+			}
+		}
+	}
+}
+
+// isOID is false of the form of a row that has one.
+func isOID(form catalog.OIDForm) bool { return form == catalog.AsNumber || form == catalog.AsObject }
+
+// takeForObject takes the lineage of a value that PostgreSQL makes an object, or an oid.
+func (o *objectUses) takeForObject(l confine.Lineage) {
+	l.Object, o.metObjects = true, true
+	o.meetObjects(l)
 }
 
 func (o *objectUses) excuseNumbers(nodes ...*pg.Node) {
@@ -163,12 +190,11 @@ func (o *objectUses) passNumbers(node *pg.Node) {
 // store follows the walk of a value for a sharded table's column. One that holds OIDs takes the shard's own numbers, and not a client's.
 func (o *objectUses) store(table *catalog.Relation, column string, value *pg.Node, holds func() confine.Lineage) {
 	switch {
-	case !o.metObjects || table == nil || value == nil:
+	case table == nil || value == nil:
 	case slices.Contains(table.Objects, column) || slices.Contains(table.Numbers, column):
 		o.excuseNumbers(value)
-		l := holds()
-		l.Object = true
-		o.meetObjects(l)
+		o.takeForObject(holds())
+	case !o.metObjects:
 	case slices.Contains(table.Integers, column) && holds().Object, isOwnNumber(holds()): // PostgreSQL casts it unasked
 		o.noteOwnNumber(ast.Unwrap(value))
 	}
@@ -180,7 +206,7 @@ func (o *objectUses) storeValue(n *confine.Namespace, table *catalog.Relation, c
 
 // storeRow takes one row of an INSERT, and its list of columns if it has one.
 func (o *objectUses) storeRow(n *confine.Namespace, table *catalog.Relation, names, values []*pg.Node) {
-	for i := 0; o.metObjects && i < len(values); i++ {
+	for i := 0; (o.metObjects || table != nil && len(table.Objects)+len(table.Numbers) > 0) && i < len(values); i++ {
 		o.storeValue(n, table, insertedColumn(table, names, i), values[i])
 	}
 }
@@ -202,6 +228,17 @@ func (o *objectUses) storeInserted(n *confine.Namespace, stmt *pg.InsertStmt, ta
 	}
 }
 
+// retype follows the walk of ALTER COLUMN TYPE, which casts the column, or what USING gives, unasked.
+func (o *objectUses) retype(n *confine.Namespace, table *catalog.Relation, column string, to *pg.ColumnDef) {
+	l, typeName := o.storedColumn(column, table)(), ast.NameOf(to.GetTypeName().GetNames()).Builtin()
+	if using := to.GetRawDefault(); using != nil {
+		l = o.lineageOf(n, using)
+	}
+	if takes := objectTypes[typeName] || typeName == "oid"; takes && l.Foreign || !takes && numberTypes[typeName] && l.Object {
+		o.RefuseIfSharded(terse.Choose(table.Key != "" || table.Reference, ErrOwnNumber, nil))
+	}
+}
+
 func insertedColumn(table *catalog.Relation, names []*pg.Node, position int) string {
 	switch {
 	case position < len(names):
@@ -210,29 +247,4 @@ func insertedColumn(table *catalog.Relation, names []*pg.Node, position int) str
 		return table.Columns[position]
 	}
 	return ""
-}
-
-// noteCodesNumbers follows a query in code. Its outputs are for the frame's targets, if it has any.
-func (f *frame) noteCodesNumbers(a *analysis, query *pg.Node, columns []confine.Column) {
-	for i, output := range query.GetSelectStmt().GetTargetList() {
-		into := terse.Choose(f.plainSQL, []reference{{variable: f.result}}, f.into) // any of its queries may be the last
-		if i < len(into) && i < len(columns) && into[i].variable != nil && a.objects.metObjects {
-			a.objects.storeInVariable(into[i], output.GetResTarget().GetVal(), columns[i].Lineage)
-		}
-	}
-	a.AddIf(len(a.objects.ownNumbers) > 0, effect.GivesOwnNumber)
-	a.AddIf(len(a.objects.ownNumbers) > 0 && f.what != theBlock, effect.NeedsHome) // a block may yet run on every shard, as DDL
-}
-
-func (o *objectUses) storeInVariable(to reference, value *pg.Node, holds func() confine.Lineage) {
-	switch v := to.variable; {
-	case v.number || v.object, v.record && catalogNumbers[outputLabel(value)] != nil:
-		o.excuseNumbers(value)
-	case v.keyType == catalog.IntegerKey && holds().Object, v.rowType == nil && isOwnNumber(holds()):
-		o.noteOwnNumber(ast.Unwrap(value))
-	case to.field != "":
-		o.store(v.rowType, to.field, value, holds)
-	default:
-		o.storeRow(confine.NewLevel(nil), v.rowType, nil, value.GetRowExpr().GetArgs())
-	}
 }

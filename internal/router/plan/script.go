@@ -168,7 +168,9 @@ func (f *frame) command(p lexer.Phrase) {
 		f.noteReturned(rest)
 		if rest.Word(0) == "query" && len(rest.Tokens) > 1 {
 			f.noteOpenedQuery(rest.From(1))
+			f.returning = true
 			f.query(rest.From(1))
+			f.returning = false
 		} else {
 			f.returned(rest.Without("next"))
 		}
@@ -211,18 +213,22 @@ func (f *frame) query(p lexer.Phrase) (row []cell) {
 			break
 		}
 	}
-	switch {
-	case p.Empty():
-	case p.Word(0) == "execute":
-		row = f.execute(p.From(1))
-	default:
-		row = f.statementInto(p.String(), targets...)
-	}
+	row = f.queryInto(p, targets)
 	assignRow(targets, row)
 	if len(targets) == 1 && p.Word(0) == "select" {
 		f.assigned[targets[0].variable] = append(f.assigned[targets[0].variable], p.String())
 	}
 	return row
+}
+
+func (f *frame) queryInto(p lexer.Phrase, targets []reference) []cell {
+	switch {
+	case p.Empty():
+		return nil
+	case p.Word(0) == "execute":
+		return f.execute(p.From(1))
+	}
+	return f.statementInto(p.String(), targets...)
 }
 
 // execute can read only a text that is one literal.
@@ -265,17 +271,18 @@ func (f *frame) loop(p lexer.Phrase) {
 	var row []cell
 	switch _, upper := source.Cut(".."); {
 	case source.Word(0) == "array":
-		if row = f.expression(source.From(1)); len(row) == 1 && len(targets) == 1 {
+		if row = f.statementInto("SELECT "+source.From(1).String(), targets[:min(1, len(targets))]...); len(row) == 1 && len(targets) == 1 {
 			row[0].values = confine.AsElements(row[0].values)
 		} else {
 			row = nil
 		}
 	case !upper.Empty():
 		f.expressions(source.Without("reverse"), "..", "by")
+		f.counters = append(f.counters, head.Name(0))
 	case f.variables[source.Name(0)] != nil:
 		f.cursorArguments(source)
 	default:
-		row = f.query(source)
+		row = f.queryInto(source, targets)
 	}
 	assignRow(targets, row)
 }
@@ -314,6 +321,7 @@ func (f *frame) declaration(name string, p lexer.Phrase, outermost bool) {
 		f.runTypeCode(typeName)
 		v := f.variableOfType(typeName)
 		v.outermost, v.time = outermost, f.formOfType(typeName)
+		v.integer, v.takesOIDs = f.numbersOfType(typeName)
 		f.declare(name, v)
 		if value, ok := assignedValue(p.From(end)); ok || end < len(p.Tokens) {
 			f.assignValue(reference{variable: f.variables[name]}, terse.Choose(ok, value, p.From(end+1).String()))

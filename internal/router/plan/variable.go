@@ -18,6 +18,10 @@ type variable struct {
 	record  bool
 	// number is set if it has the type oid, and object for regclass and the like.
 	number, object bool
+	// integer and takesOIDs are also set for arrays of such types, and for a column's type.
+	integer, takesOIDs bool
+	// numberFields are those of a record that have been given what may be a client's number.
+	numberFields []string
 	// time is the form of its type, if that may hold a time.
 	time string
 	// cutBy is set if it has the type of that table's key, and that cuts trailing spaces.

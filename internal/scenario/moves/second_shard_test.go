@@ -32,6 +32,8 @@ func TestAClusterOfOneShardGrows(t *testing.T) {
 		{"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM orders'", "the function public.total: ", "DROP FUNCTION total"},
 		{"ALTER TABLE visits ADD at pg_lsn;\nALTER TABLE visits ALTER at SET DEFAULT pg_current_wal_lsn()", "pg_current_wal_lsn", "ALTER TABLE visits DROP at"},
 		{"ALTER TABLE visits ADD kind regclass DEFAULT " + s.value("SELECT 'orders'::regclass::oid"), "for column kind of table public.visits", "ALTER TABLE visits DROP kind"},
+		{"ALTER TABLE visits ADD n int, ADD kind regclass GENERATED ALWAYS AS (n) STORED", "for column kind of table public.visits", "ALTER TABLE visits DROP kind, DROP n"},
+		{"ALTER TABLE visits ADD n bigint;\nALTER TABLE visits ALTER n SET DEFAULT nextval('settings_id_seq'::text)", "public.visits.n names its sequence as text", "ALTER TABLE visits DROP n"},
 		{
 			"CREATE FUNCTION stamp_it() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('settings_id_seq'); RETURN NEW; END $$;\n" +
 				"CREATE TRIGGER stamped BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION stamp_it()",

@@ -26,6 +26,11 @@ UNION ALL
 SELECT format('the aggregate %s has the built-in %s as a part: call that from a function of your own, and use that', aggfnoid::regprocedure, name)
 FROM pg_aggregate JOIN zoneproof.wrapped w ON w.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn) WHERE aggfnoid >= 16384
 UNION ALL
+SELECT format('the default of %s.%I names its sequence as text, so only shard 0 could draw from it: write nextval(''name'') with no cast', relid::regclass, attname)
+FROM zoneproof.placements p JOIN pg_attrdef ON adrelid = relid JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+WHERE key IS NOT NULL AND adbin::text ~ ':funcid 1574 [^{]*[{](?!CONST )'
+    AND NOT EXISTS (SELECT FROM zoneproof.deparsed d WHERE d.relid = p.relid AND column_name = attname) -- a router evaluates those
+UNION ALL
 SELECT format('copies could not tell the rows of the reference table %s apart by their text: give it a primary key of a plain type', relid::regclass)
 FROM zoneproof.placements JOIN pg_class c ON c.oid = relid WHERE CASE WHEN copied THEN zoneproof.prints_inexactly(reltype) AND zoneproof.exact_key(relid) IS NULL END;
 

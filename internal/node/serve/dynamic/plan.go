@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"zoneproof/internal/sql/tree"
 	"zoneproof/internal/topology"
 )
 
@@ -21,15 +22,15 @@ const (
 )
 
 // readPlan takes the nodes of a plan, and the hashes that the shard owns.
-func (f *Findings) readPlan(nodes []*node, owns func(hash uint64) bool) {
+func (f *Findings) readPlan(nodes []*tree.Node, owns func(hash uint64) bool) {
 	for _, scan := range nodes {
-		relation := nodes[0].child("rtable", scan.number("scan.scanrelid"))
-		if relation.word("rtekind") != "0" || scan.is("BITMAPINDEXSCAN") { // the scan above it has the conditions
+		relation := nodes[0].Child("rtable", scan.Number("scan.scanrelid"))
+		if relation.Word("rtekind") != "0" || scan.Is("BITMAPINDEXSCAN") { // the scan above it has the conditions
 			continue
 		}
-		found := Scan{Relation: relation.number("relid")}
+		found := Scan{Relation: relation.Number("relid")}
 		for _, list := range []string{"scan.plan.qual", "indexqualorig", "bitmapqualorig", "recheckqual"} {
-			for _, condition := range scan.field(list).nodes {
+			for _, condition := range scan.Field(list).Nodes {
 				if column, hash, ok := equated(scan, condition); ok && owns(hash) {
 					found.Confined += " " + strconv.FormatInt(column, 10)
 				}
@@ -40,31 +41,31 @@ func (f *Findings) readPlan(nodes []*node, owns func(hash uint64) bool) {
 }
 
 // equated reads a condition that compares a column with a constant, under the column's own collation.
-func equated(scan, condition *node) (column int64, hash uint64, ok bool) {
-	if !condition.is("OPEXPR") || !slices.Contains(equalities, condition.number("opfuncid")) {
+func equated(scan, condition *tree.Node) (column int64, hash uint64, ok bool) {
+	if !condition.Is("OPEXPR") || !slices.Contains(equalities, condition.Number("opfuncid")) {
 		return 0, 0, false
 	}
-	variable, constant := condition.child("args", 1), condition.child("args", 2)
-	if variable.is("CONST") {
+	variable, constant := condition.Child("args", 1), condition.Child("args", 2)
+	if variable.Is("CONST") {
 		variable, constant = constant, variable
 	}
-	if variable.is("RELABELTYPE") {
-		variable = variable.child("arg", 1)
+	if variable.Is("RELABELTYPE") {
+		variable = variable.Child("arg", 1)
 	}
-	if variable.number("varno") == indexVar {
-		variable = scan.child("indextlist", variable.number("varattno")).child("expr", 1)
+	if variable.Number("varno") == indexVar {
+		variable = scan.Child("indextlist", variable.Number("varattno")).Child("expr", 1)
 	}
-	if !variable.is("VAR") || variable.number("varcollid") != condition.number("inputcollid") {
+	if !variable.Is("VAR") || variable.Number("varcollid") != condition.Number("inputcollid") {
 		return 0, 0, false
 	}
 	hash, ok = hashOf(constant)
-	return variable.number("varattno"), hash, ok
+	return variable.Number("varattno"), hash, ok
 }
 
-func hashOf(constant *node) (hash uint64, ok bool) {
-	value, kind := constant.value(), constant.number("consttype")
+func hashOf(constant *tree.Node) (hash uint64, ok bool) {
+	value, kind := constant.Value(), constant.Number("consttype")
 	if value != nil && (kind == textOID || kind == varcharOID) {
-		return topology.HashKey(constant.text()), true
+		return topology.HashKey(constant.Text()), true
 	}
 	if len(value) < datumBytes {
 		return 0, false

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+
+	"zoneproof/internal/sql/tree"
 )
 
 // These are PostgreSQL's, and stay the same within a major release.
@@ -28,73 +30,73 @@ var setvalOIDs = []uint32{1576, 1765}
 var resets = []int64{1, 4, 5}
 
 // readQuery takes the nodes of a statement whose views, policies and defaults have been written out.
-func (f *Findings) readQuery(nodes []*node) {
+func (f *Findings) readQuery(nodes []*tree.Node) {
 	for _, n := range nodes {
-		switch n.kind {
+		switch n.Kind {
 		case "QUERY":
-			if command := n.child("utilityStmt", 1); command != nil {
-				f.Commands.add(command.kind)
+			if command := n.Child("utilityStmt", 1); command != nil {
+				f.Commands.add(command.Kind)
 			}
 		case "RTEPERMISSIONINFO":
 			f.readUse(n)
 		case "VARIABLESETSTMT":
-			f.Settings.add(Setting{strings.ToLower(n.word("name")), slices.Contains(resets, n.number("kind"))})
+			f.Settings.add(Setting{strings.ToLower(n.Word("name")), slices.Contains(resets, n.Number("kind"))})
 		case "VARIABLESHOWSTMT":
-			f.Shown.add(strings.ToLower(n.word("name")))
+			f.Shown.add(strings.ToLower(n.Word("name")))
 		case "SQLVALUEFUNCTION":
-			f.Clock = f.Clock || n.number("op") <= lastClockKeyword
+			f.Clock = f.Clock || n.Number("op") <= lastClockKeyword
 		case "COERCEVIAIO":
-			f.Made.add(n.number("resulttype"))
+			f.Made.add(n.Number("resulttype"))
 		case "JSONRETURNING":
-			f.Made.add(n.number("typid"))
+			f.Made.add(n.Number("typid"))
 		case "TABLEFUNC":
-			for _, word := range n.field("coltypes").words {
-				f.Made.add(number(word))
+			for _, word := range n.Field("coltypes").Words {
+				f.Made.add(tree.Number(word))
 			}
 		case "CONST":
-			if value := n.value(); n.number("consttype") == regclassOID && len(value) == datumBytes {
+			if value := n.Value(); n.Number("consttype") == regclassOID && len(value) == datumBytes {
 				f.Objects.add(uint32(binary.NativeEndian.Uint64(value)))
 			}
 		case "FUNCEXPR":
-			if n.number("funcid") == setConfigOID {
-				f.Settings.add(Setting{Name: strings.ToLower(string(n.child("args", 1).text()))})
+			if n.Number("funcid") == setConfigOID {
+				f.Settings.add(Setting{Name: strings.ToLower(string(n.Child("args", 1).Text()))})
 			}
 		}
 		f.readObjects(n)
-		f.Numbers = f.Numbers || n.isNumberOfObject()
+		f.Numbers = f.Numbers || n.IsNumberOfObject()
 	}
 }
 
 // readConstants is for a statement with a string such as 'now', which is one of them by the time that a tree shows it.
-func (f *Findings) readConstants(nodes []*node) {
+func (f *Findings) readConstants(nodes []*tree.Node) {
 	for _, n := range nodes {
-		if n.kind == "CONST" && n.word("constisnull") != "true" {
-			f.Made.add(n.number("consttype"))
+		if n.Kind == "CONST" && n.Word("constisnull") != "true" {
+			f.Made.add(n.Number("consttype"))
 		}
 	}
 }
 
-func (f *Findings) readUse(n *node) {
-	relation := n.number("relid")
-	f.Uses.add(Use{relation, n.number("requiredPerms")})
-	for _, word := range n.field("selectedCols").words {
-		if column := number(word) - columnOffset; column >= 0 && relation < firstUserOID {
+func (f *Findings) readUse(n *tree.Node) {
+	relation := n.Number("relid")
+	f.Uses.add(Use{relation, n.Number("requiredPerms")})
+	for _, word := range n.Field("selectedCols").Words {
+		if column := tree.Number(word) - columnOffset; column >= 0 && relation < firstUserOID {
 			f.Columns.add(Column{relation, column})
 		}
 	}
 }
 
 // readObjects takes any large number for an OID, so that no kind of node can hide one.
-func (f *Findings) readObjects(n *node) {
-	for _, field := range n.fields {
-		name := field.name
+func (f *Findings) readObjects(n *tree.Node) {
+	for _, field := range n.Fields {
+		name := field.Name
 		if strings.HasSuffix(name, "location") || strings.Contains(name, "typmod") || strings.HasPrefix(name, "list_") ||
 			name == "stmt_len" || name == "constvalue" || name == "queryId" {
 			continue
 		}
 		calls := strings.HasSuffix(name, "funcid") || strings.HasSuffix(name, "fnoid")
-		for _, word := range field.words {
-			if oid := uint32(number(word)); (calls || oid >= firstUserOID) && word[0] != '-' {
+		for _, word := range field.Words {
+			if oid := uint32(tree.Number(word)); (calls || oid >= firstUserOID) && word[0] != '-' {
 				f.Objects.add(oid)
 			}
 		}

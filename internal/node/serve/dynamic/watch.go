@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/sql/timeword"
+	"zoneproof/internal/sql/tree"
 )
 
 // Findings are what some trees use, in the form that the judge takes.
@@ -136,14 +137,14 @@ func (w *Watch) Take(notice *pgproto3.ErrorResponse) bool {
 		return true
 	}
 	w.found = true
-	switch nodes, ok := parse(notice.Detail); {
+	switch nodes, ok := tree.Parse(notice.Detail); {
 	case !ok:
 		w.findings.Garbled = true
 	case isPlan:
 		w.findings.readPlan(nodes, w.owns)
 	default:
 		w.findings.readQuery(nodes)
-		if slices.ContainsFunc(nodes, func(n *node) bool { return n.kind == "CONSTRAINTSSETSTMT" }) && !defersOwn.MatchString(notice.Where) {
+		if slices.ContainsFunc(nodes, func(n *tree.Node) bool { return n.Kind == "CONSTRAINTSSETSTMT" }) && !defersOwn.MatchString(notice.Where) {
 			w.setsConstraints = true
 		}
 		if _, statement, _ := strings.Cut(notice.Where, `"`); timeword.TimeInSQL(statement) {

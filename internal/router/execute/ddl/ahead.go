@@ -19,7 +19,7 @@ func (a *agreement) askAhead(ddl string) error {
 		}
 		return nil
 	}
-	queries := []string{revisionSQL, numberingSQL, storedObjectsSQL + txn.RecentlyDefined}
+	queries := []string{revisionSQL, numberingSQL, storedObjectsSQL + txn.RecentlyDefined, conversionsSQL}
 	if mayRebuild.MatchString(ddl) {
 		queries = append(queries, a.Tx.OfProcess(indexesSQL))
 	}

@@ -3,15 +3,15 @@ package ddl
 import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/sql/tree"
 )
 
 var errStoredOID = pgmsg.Unsupported("a definition that gives a number for a regclass or the like is not supported, since each shard has its own OIDs",
 	"Give the object's name.")
 
-// storedObjectsSQL digests the definitions whose constants may be objects, which PostgreSQL spells as names. An expression that keeps
-// a number gets a digest that no other shard has.
+// storedObjectsSQL digests the definitions whose constants may be objects, which PostgreSQL spells as names.
 const storedObjectsSQL = `SELECT pg_catalog.md5(pg_catalog.string_agg(spelt, '' ORDER BY spelt)) FROM (SELECT author, CASE
-	WHEN ` + catalog.KeepsNumber + ` THEN pg_catalog.gen_random_uuid()::pg_catalog.text
 	WHEN NOT pg_catalog.regexp_like(tree, '` + catalog.ObjectConstant + `') THEN NULL
 	WHEN kind OPERATOR(pg_catalog.=) 'rule' THEN pg_catalog.pg_get_ruledef(id)
 	WHEN kind OPERATOR(pg_catalog.=) 'body' THEN pg_catalog.pg_get_function_sqlbody(id)
@@ -20,10 +20,23 @@ const storedObjectsSQL = `SELECT pg_catalog.md5(pg_catalog.string_agg(spelt, '' 
 	ELSE pg_catalog.pg_get_expr(node, id) END
 FROM ` + catalog.StoredExpressions + ` WHERE node IS NOT NULL) AS defined (author, spelt)`
 
+var conversionsSQL = catalog.ConversionsSQL(txn.RecentlyDefined)
+
 // compareStoredObjects follows DDL that every shard has run. Only PostgreSQL knows which of its literals were read as objects.
 func (a agreement) compareStoredObjects() error {
 	if len(a.Tx.Shards()) < 2 {
 		return nil
+	}
+	documents, err := a.askEach(conversionsSQL)
+	if err != nil {
+		return err
+	}
+	switch numbered, err := tree.KeepingNumbers(documents[0]); {
+	case err != nil:
+		return err
+	case numbered != nil:
+		return pgmsg.Unsupported("a definition that takes a number for an OID, or an OID for a number, is not supported, since each shard has its own: "+numbered[0],
+			"Give the object's name, and keep it as a regclass or the like.")
 	}
 	return a.agreeOnNew(storedObjectsSQL, errStoredOID)
 }
