@@ -34,6 +34,7 @@ These were considered later, by reasoning alone. None was built.
 | While one seat has the only slot, acknowledge a write only once two seats have its lines | A commit that a replica has flushed outlives a failover, acknowledged or not, and rule 12 then reports it as applied. Its lines would still be lost |
 | Also send no WAL until its lines have gone ahead | Only WAL that two zones hold is decoded into the log (rule 15), and a replica can decode only what it was sent. It would take a second, provisional log, and fails if the last slot is a replica's |
 | Let no write begin while there is one slot | Earlier commits may not be decoded yet, so it only narrows the window. With one zone down and one slot lost, writes would stop for the stream's sake |
+| Hold writes then, and also wait until two seats have every earlier line | The third seat can fail before that wait is over, or before anyone has noticed the second fault. Lines are made after the commit, so some are always owed |
 | A seat with no slot counts as unproven | The two would then elect nobody without the third. If its disk is gone, the shard needs a vouch and the stream has the same gap |
 | Decode the gap on a restored backup | A slot can't start in the past there either, unless it is made during the replay. That needs backups, their key on a node, and a second PostgreSQL with the whole shard |
 

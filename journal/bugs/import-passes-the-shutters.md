@@ -25,5 +25,14 @@ For any other role, these follow just after the cut-over (`follow/bolts.go`):
 A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table. PostgreSQL gives an owner nothing else that outlasts those, but for a rule against the `DELETE`.
 On every table, that would turn each `MERGE`'s refusal from 25006 into 0A000.
 
+| Cure | Why not |
+|---|---|
+| Refuse the cut-over while a role has the right | Every table has an owner, who may disable its triggers, and every server has a superuser, who may drop any guard. It would refuse all |
+| Refuse it while such a job exists | A job shows only while it holds a lock, and those are outlasted already |
+| Refuse it without an event trigger | That leaves no way off a managed server that gives no such right, to spare a job that the manual says to stop |
+| Add the bolts within the pause | The check needs a lock that any long reader withholds, so such a source could never be cut over. They would have to be dropped again, under the same lock, to give writes back |
+| Revoke the rights to write, with the shutting | Superusers and `pg_write_all_data` pass, and so does a new partition. Every refusal would be 42501 in place of 25006, and the source would lose the grants that a return to it needs |
+| Make the database read-only by default, or let nobody connect | Open sessions keep their settings and any may override the first. The second stops reads, and not superusers |
+
 **Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest of a superuser's delete after an owner's move is expected to fail.
 An independent reviewer found it stricter than the test that it replaced: it failed with no wait for open DDL, with no checks, and with an event trigger that let `ALTER TABLE` pass.

@@ -20,6 +20,15 @@ by which a plan proves that it has read enough. If it has not, it reads more, or
 **Still open.** Causes tell nothing of commits from before a span, or from before the upgrade. For a moment that is closer to those than the clocks' error, a tear is still possible. The subtest `with_a_commit_from_before_causes_were_kept` is expected to fail.
 Such clocks also move the moment itself. And a restore doesn't keep the order of two separate transactions that are closer than the clocks' difference.
 
+**Why the tear is not refused.** A commit from before a span is in the base backup, and its shard's files say nothing of its other parts. Only a position on each other shard, taken after the span began, could prove them to be within the cuts.
+
+| Cure | Why not |
+|---|---|
+| Offer only moments that causes prove whole | No backup of 0.3.1 has a cause, so none would open. Nor would that of a cluster whose shards share no transaction, which looks the same |
+| Offer no moment in a span's first minutes | The same wrong clocks would measure those minutes. It only raises the error that a tear needs, and takes sound moments from everyone |
+| Refuse when the clocks are seen to differ | Two wrong clocks of three are what the dates go by, and backups record no comparison between shards |
+| Have a router log every shard's position when a span begins, and offer no moment before that | This would be sound for new spans, though not for old backups. But a gap would then last until a router reached all shards, so one shard's outage would end another's backups. It was not built |
+
 **Why no fix is possible for that order.** Let A commit on one shard and B on another, through two routers, with no message between the two sides meanwhile. Say that A is dated just before the moment, and B just after it.
 
 1. If the clocks are true, the promise demands A without B.

@@ -13,7 +13,13 @@ If a primary key has an array or a row, the trigger that bounds a row's size als
 That refuses bounds other than 1, a JSON null as an element or a field, and a JSON array as an element. Only rows whose text shows bounds, and keys that hold `jsonb`, make the round trip, so a user's cast to `json` seldom matters.
 
 **Still open.** A row that was stored before its table had the key, or before the upgrade, is not checked, and may read as another. It can be deleted or given a plain key, but not otherwise updated.
-To refuse the key instead would stop the load of a dump that has such a row.
+
+| Cure | Why not |
+|---|---|
+| Refuse the key while there is such a row | A dump adds keys after rows, so one that an earlier release wrote would no longer load. And a migration can't refuse a key that is there |
+| Refuse it only if two rows read the same | The plain twin can be inserted later. To refuse that, each write would have to search the table for an odd one |
+| Refuse a snapshot that meets such a row | One stored row would stop every table's consumers, which is promised not to happen. One that has its snapshot would still be misled |
+| Give `rows_changed` in the place of its line | The new snapshot has both rows under one key again |
 
 **Failed attempt.** Such values came as PostgreSQL's text, in `key` and in `after`. An independent tester of the fixes showed that a row which was inserted before the upgrade was then deleted under another key,
 so a copy kept it for good. That hit every such row, where the bug needs two that differ in nothing else. And `after` was no longer what `to_jsonb` gives, as clients are promised. It was undone.

@@ -54,7 +54,7 @@ This too is **a model's work and judgement**, and it wrote none of the features.
 |---|---|
 | A batch of `INSERT INTO t (k) (VALUES ($1))` that left out a serial crashed its session | It runs in series: `TestPipelinesOverlap` |
 | A lone shard's numeric `regclass` default passed the join, and named another object on the second shard | The join names it, and stops: `TestAClusterOfOneShardGrows` |
-| The join's check passed a trigger that calls `nextval` of a plain sequence. Every insert for the second shard then got 0A000 | The check names it, in the same test. It still misses a default such as `nextval('s'::text)` |
+| The join's check passed a trigger that calls `nextval` of a plain sequence. Every insert for the second shard then got 0A000 | The check names it, in the same test. So it does [a default such as `nextval('s'::text)`](../bugs/join-passed-a-late-bound-sequence.md) |
 | Several ways of making a `regclass` from a number passed the refusal | Two more are refused, and the rest are [open](../bugs/stored-number-names-another-object.md) |
 | `DEFAULT 0` for a `regclass`, and `DEFAULT 't'::regclass::oid`, are refused needlessly | Left so |
 | An overlapped statement sees a `lock_timeout` of 5 ms | The manual says so |

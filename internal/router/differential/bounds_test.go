@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 )
 
@@ -175,7 +176,18 @@ func TestCodeTakesNoNumberForAnObject(t *testing.T) {
 		requireNamed(body)
 	}
 
-	c.must("DROP TRIGGER fill ON named; ALTER TABLE named ALTER object SET DEFAULT numbered()")
+	t.Run("as digits in a row's text", func(t *testing.T) {
+		var err error
+		fillBy("NEW.object := NEW.name")
+		if c.do(request{sql: strings.ReplaceAll(insert, "'named'", "'"+number+"'")}).Code == "" {
+			if names := c.must("SELECT DISTINCT object::text FROM named"); len(names) > 1 {
+				err = fmt.Errorf("the rows name different objects: %s", names)
+			}
+		}
+		knownbug.Expect(t, "stored-number-names-another-object", err, "different objects")
+	})
+
+	c.must("DELETE FROM named; DROP TRIGGER fill ON named; ALTER TABLE named ALTER object SET DEFAULT numbered()")
 	c.refused(insert)
 	c.must("ALTER TABLE named ALTER object SET DEFAULT 'named'")
 	requireNamed("by default")
