@@ -178,7 +178,7 @@ func TestCodeTakesNoNumberForAnObject(t *testing.T) {
 
 	t.Run("as digits in a row's text", func(t *testing.T) {
 		var err error
-		fillBy("NEW.object := NEW.name")
+		fillBy("NEW.object := to_regclass(NEW.name)")
 		if c.do(request{sql: strings.ReplaceAll(insert, "'named'", "'"+number+"'")}).Code == "" {
 			if names := c.must("SELECT DISTINCT object::text FROM named"); len(names) > 1 {
 				err = fmt.Errorf("the rows name different objects: %s", names)
