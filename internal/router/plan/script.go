@@ -203,7 +203,7 @@ func (f *frame) cursorArguments(cursor lexer.Phrase) {
 }
 
 // query reads SQL or an EXECUTE, either of which may have an INTO.
-func (f *frame) query(p lexer.Phrase) (row []cell) {
+func (f *frame) query(p lexer.Phrase) {
 	var targets []reference
 	for i := range p.Tokens {
 		if p.Word(i) == "into" && p.Word(i-1) != "insert" && p.Word(i-1) != "merge" {
@@ -213,12 +213,10 @@ func (f *frame) query(p lexer.Phrase) (row []cell) {
 			break
 		}
 	}
-	row = f.queryInto(p, targets)
-	assignRow(targets, row)
+	assignRow(targets, f.queryInto(p, targets))
 	if len(targets) == 1 && p.Word(0) == "select" {
 		f.assigned[targets[0].variable] = append(f.assigned[targets[0].variable], p.String())
 	}
-	return row
 }
 
 func (f *frame) queryInto(p lexer.Phrase, targets []reference) []cell {
