@@ -92,6 +92,11 @@ func wideOnRetry(t *testing.T, s servers) {
 		require.Empty(t, run(second, opener, otherKey))
 	}
 	require.Equal(t, "0A000", run(first, "LOCK rates", "TABLE purses"), "no retry would help")
+
+	const lastOpener = "SELECT v, code FROM purses WHERE k = KA"
+	require.Equal(t, "40001", first.do(request{sql: keys.Replace(repeatable + "; " + lastOpener + "; " + otherKey)}).Code)
+	require.NoError(t, first.conn.Close(t.Context()))
+	require.Empty(t, run(connect(t, s.URL(0)), lastOpener, otherKey), "a client may hang up in place of a ROLLBACK")
 }
 
 func wideBesideTransfers(t *testing.T, s servers) {

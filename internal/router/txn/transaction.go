@@ -276,6 +276,7 @@ func (s *State) withDefaults(modes plan.Modes) plan.Modes {
 func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 	tx := &co.Tx
 	tx.Dynamic.Excuse()
+	co.rememberOpener()
 	e = co.carried.blame(co.blameStep(e))
 	co.seniority.failed = e.Code == pgmsg.CodeRetry || co.seniority.failed
 	over := tx.ending || !tx.explicit
@@ -300,7 +301,7 @@ func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 
 // endTransaction starts the next transaction, once this one's parts are over.
 func (co *Coordinator) endTransaction(committed bool) {
-	if co.Tx.breadth.opener != nil && (co.retriesWide || co.Tx.Wide()) {
+	if co.Tx.breadth.opener != nil && co.Tx.Wide() {
 		co.learnBreadth()
 	}
 	co.Tx.abandon()

@@ -92,12 +92,17 @@ func (s *State) wantsWide(p *plan.Plan, at *Place) bool {
 	return len(at.Shards) > 1 || !usesTables && s.modes().ReadOnly == "on" && s.Tx.explicit && !s.Settings().Replica
 }
 
-// learnBreadth follows each transaction that has an opener.
+// rememberOpener follows each error. It doesn't wait for a ROLLBACK, since the client may hang up instead, and retry in a new session.
+func (co *Coordinator) rememberOpener() {
+	if opener := co.Tx.breadth.opener; opener != nil && co.retriesWide && !co.Tx.Wide() {
+		co.openers.Add(weak.Make(opener), new(atomic.Int32))
+	}
+}
+
+// learnBreadth follows each wide transaction that has an opener.
 func (co *Coordinator) learnBreadth() {
 	key := weak.Make(co.Tx.breadth.opener)
 	switch needless, known := co.openers.Get(key); {
-	case !co.Tx.Wide() && co.retriesWide:
-		co.openers.Add(key, new(atomic.Int32))
 	case !known:
 	case len(co.Tx.shards) > 1:
 		needless.Store(0)
