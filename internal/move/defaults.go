@@ -21,16 +21,19 @@ var errOtherDefaults = errors.New("the source's sessions begin with settings tha
 // Default is a setting with which sessions begin. Role is empty if all do.
 type Default struct{ Name, Value, Role string }
 
-// defaultsSQL gives the database's and the roles', and those of the server that decide what a statement means.
-const defaultsSQL = `
+// meaningful are the settings that decide what a statement means.
+var meaningful = strings.Fields(`timezone timezone_abbreviations datestyle intervalstyle lc_monetary lc_numeric lc_time extra_float_digits
+	bytea_output xmlbinary xmloption search_path default_text_search_config default_transaction_isolation
+	array_nulls standard_conforming_strings transform_null_equals`)
+
+// defaultsSQL gives the database's and the roles', and those of the server that are meaningful.
+var defaultsSQL = `
 	SELECT split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1), coalesce(rolname, '')
 	FROM pg_catalog.pg_db_role_setting LEFT JOIN pg_catalog.pg_roles r ON r.oid = setrole, unnest(setconfig) AS setting
 	WHERE setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
 		AND (setrole = 0 OR rolcanlogin AND has_database_privilege(r.oid, current_database(), 'CONNECT'))
-	UNION SELECT name, reset_val, '' FROM pg_catalog.pg_settings WHERE source NOT IN ('user', 'database user', 'client') AND name IN (
-		'TimeZone', 'timezone_abbreviations', 'DateStyle', 'IntervalStyle', 'lc_monetary', 'lc_numeric', 'lc_time', 'extra_float_digits',
-		'bytea_output', 'xmlbinary', 'xmloption', 'search_path', 'default_text_search_config', 'default_transaction_isolation',
-		'array_nulls', 'standard_conforming_strings', 'transform_null_equals')
+	UNION SELECT name, reset_val, '' FROM pg_catalog.pg_settings WHERE source NOT IN ('user', 'database user', 'client')
+		AND pg_catalog.lower(name) IN (` + listed(meaningful, pgsql.Literal) + `)
 	ORDER BY 3, 1`
 
 // ownDefaultSQL gives the cluster's value of a setting, or no row if that only tunes a server or its log.

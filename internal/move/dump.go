@@ -133,7 +133,7 @@ func (w *dumper) begin(ctx context.Context) error {
 		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver, w.limitRoles, w.storeSettings)
 	}
 	if err == nil {
-		err = w.writeTo(ctx, &w.start, w.nameCollation)
+		err = w.writeTo(ctx, &w.start, w.nameCollation, w.nameCurrency)
 		w.write(standIns(w.defined.String())...)
 	}
 	if err == nil {

@@ -155,7 +155,7 @@ func (l Load) with(ctx context.Context, work func(*loader) error) error {
 }
 
 func (l Load) connected(ctx context.Context, work func(*loader) error) error {
-	c, err := connect(ctx, l.URL)
+	c, err := connect(ctx, l.URL, loadSettings)
 	if err != nil {
 		return err
 	}

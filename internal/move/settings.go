@@ -14,6 +14,9 @@ import (
 // A load has several sessions, and a second run skips the steps that are done. So a
 // setting reaches later statements only if it is a statement that each session can repeat.
 
+// loadSettings override those that the cluster may have stored. A step spans shards, and any dump writes an array's null as NULL.
+const loadSettings = "SET default_transaction_isolation = 'read committed'; SET array_nulls = on;"
+
 // settingsSQL gives a value only to those that the session has made. PostgreSQL lists no custom one, so it tries each name with a dot in a statement or a function.
 const settingsSQL = `SELECT name, CASE source WHEN 'session' THEN '=' || setting END FROM pg_catalog.pg_settings
 	UNION SELECT name[1], pg_catalog.current_setting(name[1], true)

@@ -22,6 +22,15 @@ const limitsSQL = usersRoles + `
 	SELECT format('ALTER ROLE %I CONNECTION LIMIT %s%s;', rolname, rolconnlimit, ' VALID UNTIL ' || quote_literal(rolvaliduntil))
 	FROM roles WHERE rolconnlimit <> -1 OR rolvaliduntil <> 'infinity' ORDER BY rolname`
 
+// nameCurrency comes first, since money is read as it was written only in the same locale. The stored settings come after the rows.
+func (w *dumper) nameCurrency(ctx context.Context) error {
+	rows, err := w.rows(ctx, "SELECT format('SET lc_monetary = %L;', locale) FROM current_setting('lc_monetary') AS locale WHERE locale <> 'C'")
+	for _, sql := range rows {
+		w.write(sql[0])
+	}
+	return err
+}
+
 // limitRoles comes after the rows, for which a load may log in as those roles.
 func (w *dumper) limitRoles(ctx context.Context) error {
 	if w.NoRoles {
@@ -36,6 +45,9 @@ func (w *dumper) limitRoles(ctx context.Context) error {
 
 // listsOfNames are the settings whose items SET takes one by one.
 var listsOfNames = terse.SetOf("search_path temp_tablespaces local_preload_libraries")
+
+// unlessACluster begins a block that does nothing in a load.
+const unlessACluster = "BEGIN IF pg_catalog.to_regclass('zoneproof.ddl') IS NULL THEN\n"
 
 // storeSettings comes last, since the loader's later sessions get them. On one PostgreSQL they all keep to the database that is being filled.
 func (w *dumper) storeSettings(ctx context.Context) error {
@@ -59,7 +71,7 @@ func (w *dumper) storeSettings(ctx context.Context) error {
 		elsewhere = append(elsewhere, fmt.Sprintf("EXECUTE %s || pg_catalog.quote_ident(pg_catalog.current_database()) || %s;", pgsql.Literal(who+where), pgsql.Literal(set)))
 	}
 	if elsewhere != nil {
-		w.write("DO " + pgsql.Literal("BEGIN IF pg_catalog.to_regclass('zoneproof.ddl') IS NULL THEN\n"+strings.Join(elsewhere, "\n")+"\nEND IF; END") + ";")
+		w.write("DO " + pgsql.Literal(unlessACluster+strings.Join(elsewhere, "\n")+"\nEND IF; END") + ";")
 	}
 	return err
 }

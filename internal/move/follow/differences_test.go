@@ -188,6 +188,15 @@ func TestAnUpdateBesideALargeValueIsFollowed(t *testing.T) {
 	requireAlike(t, source, url, "SELECT seen, md5(image) FROM scans")
 }
 
+func TestStoredSettingsChangeNoRowThatIsFollowed(t *testing.T) {
+	source, url := bothSides(t, "CREATE TABLE sales (k int PRIMARY KEY, seats text[]); INSERT INTO sales SELECT k, '{NULL}' FROM generate_series(1, 20) k")
+	psql(t, url, "ALTER DATABASE zoneproof SET array_nulls = off")
+	f := newFollow(t, source, url, "sales=k")
+	f.AcceptSettings = true
+	require.NoError(t, f.at(compared, func() { psql(t, source, "INSERT INTO sales VALUES (21, '{NULL}')") }).CutOver(t.Context()))
+	require.Equal(t, "21\n", psql(t, url, "SELECT count(*) FROM sales WHERE seats[1] IS NULL"))
+}
+
 func TestDomainsAreFollowed(t *testing.T) {
 	source, url := bothSides(t, `CREATE TYPE side AS ENUM ('left', 'right'); CREATE DOMAIN aisle AS side; CREATE DOMAIN number AS int;
 		CREATE TABLE doors (k int, aisle aisle, n number, open bool, PRIMARY KEY (k, aisle, n)); INSERT INTO doors VALUES (1, 'left', -1);

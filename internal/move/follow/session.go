@@ -20,7 +20,7 @@ import (
 const commonSettings = `SET search_path = ''; SET client_encoding = 'UTF8'; SET standard_conforming_strings = on; SET quote_all_identifiers = off;
 SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; SET extra_float_digits = 3; SET bytea_output = hex;
 SET lc_monetary = 'C'; SET xmloption = content; SET row_security = off; SET default_transaction_isolation = 'read committed';
-SET statement_timeout = 0; SET lock_timeout = 0;
+SET array_nulls = on; SET statement_timeout = 0; SET lock_timeout = 0;
 `
 
 // silence is how long a server may take over what needs no work.
