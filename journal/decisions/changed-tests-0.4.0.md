@@ -86,3 +86,13 @@ These are again **a model's judgement**, of changes up to 9f8af2b1 that it did n
 | The same model's change to `TestABusyShardsFailoverUsesWhatItsReplicasMadeReady` | [Its staging raced](../bugs/tests-raced-their-own-staging.md). No assertion changed, and one was added. No second reader has checked it |
 
 **J19** is new. **P2**'s limit now says that an `UPDATE` which has waited for a row counts as having locked it, even if it changes none. That is PostgreSQL's behaviour, but a reader could have taken such a result for final.
+
+## A second reader
+
+These are **a model's judgement** of three changes that it did not write. It read each beside the test that uses it.
+
+| Change | Verdict |
+|---|---|
+| `awaitJudge` takes the version from PostgreSQL, not from the node's status | Stricter. The status could still have the version from before the DDL, so a test could begin on the slow path. It reads beneath the node, and so changes none of its state |
+| `TestABusyShardsFailoverUsesWhatItsReplicasMadeReady` keeps one link cut | Stricter. The seat is now surely behind when it crosses the fork, and the other must lead. The rows, the crash and every earlier assertion are the same |
+| The releases' `awaitRestorable` reads the backups, not `status` | As strict about the restore: the deadline and the checks of rows are the same, and every shard must be in the survey. These tests no longer show that the moment in `status` can be restored. Those of `internal/backup` still do, for this build |

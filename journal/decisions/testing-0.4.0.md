@@ -102,3 +102,28 @@ This too is **a model's work and judgement**, and it wrote none of the features.
 No acknowledged write was lost, and no other answer was stale, torn or showed a lost commit. The checker found all 69 kinds of planted lie. It also failed a build that lacked three checks, on the symptoms of each: the settling of rows, the probe, and replicas' calm.
 
 Not tried: wrong times of day or rates of clocks, torn pages, vouches that lose writes, restores, a cluster of one shard, and psycopg's pipelines.
+
+## Handovers, restores, loads and lost moves
+
+This too is **a model's work and judgement**, and it wrote none of the features. It read each mechanism at 456012ec, and then staged it with drawn faults on a busy machine. Those scripts were not kept.
+
+| Found | Now |
+|---|---|
+| A stored isolation level kept `load` from finishing, and a stored `array_nulls` changed its rows. So did a time zone that the script stored itself | [Fixed](../bugs/stored-settings-change-a-load.md) |
+| A `REPEATABLE READ` client that hung up on 40001 got it again for ever | [Fixed](../bugs/wide-retry-needed-a-rollback.md) |
+| Under a stored isolation level, `check_constraints` is refused, with a hint. So `dev up --restore` should stop there too | Left so |
+
+What held:
+
+| Mechanism | Tried |
+|---|---|
+| A handover whose successor is lost | 48 under six writers, of which 44 turned to the third seat. In about half, that seat's link was cut meanwhile. Up to three more kills, pauses, cuts or returns followed. Each of 27,767 acknowledged writes was there once |
+| A vouch past moves | 30 histories of four splits or merges on three shards. One to three shards went back to disks that were mostly saved amid a chunk move, also between its prepare and its commit. In 24, clients wrote during the vouches. Every row was there once, with its children and each write that a disk had kept. Both kinds of global index found it, on replicas too, and after two more moves |
+| Restores | 18 moments of a cluster with moves, sweeps and a failover, with clocks up to 19 s or 50 s apart. None was refused or torn. Values of 1.3 MB, stored settings and a materialized view came back. In the 12 within 19 s, both kinds of index found every row |
+| Settled reads | 30 more pairs of a write and a read, each write in a transaction that also named a key. Among them were views, partitions' triggers, casts of keys and functions that read other keys. 26 ran on one shard and 15 on two, and no read showed a commit early |
+| Overlapped pipelines | Running clocks, `current_query`, a trigger that counts in a setting, a slow statement under a timeout, and `READ ONLY` |
+| A stale wide snapshot | `shard_table`, `reference_table`, a global index, and new and existing constraints across shards each gave the right error |
+
+The proofs of causes and of expiry in a versioned bucket were only read, and no gap was found.
+
+Not tried: a real second locale for money, a versioned store other than MinIO, a second vouch after the first has repeated moves, the change stream through those vouches, and real wrong clocks.
