@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"zoneproof/internal/postgres/datadir"
+	"zoneproof/internal/postgres/workspace"
 	"zoneproof/internal/wal"
 )
 
@@ -19,17 +20,19 @@ const archiveSlot = "zoneproof_archive"
 
 // RoomForArchive fails if a hold of some size may soon fill the disk, which would stop the writes that it must never hold up.
 // A large one needs as much free again, and some more, since other seats may share the disk.
-func (i *Instance) RoomForArchive(held wal.LSN) error {
+func (i *Instance) RoomForArchive(held wal.LSN) error { return roomForArchive(i.ws, held) }
+
+func roomForArchive(ws *workspace.Workspace, held wal.LSN) error {
 	const small, more = 256 << 20, 3 << 30
 	if held <= small {
 		return nil
 	}
-	return i.CheckFree(uint64(held) + more)
+	return ws.CheckFree(uint64(held) + more)
 }
 
 // heldForArchive is where the hold starts on disk, or zero.
-func (i *Instance) heldForArchive() wal.LSN {
-	state, _ := os.ReadFile(i.ws.Path(dataDir, datadir.SlotPath(archiveSlot))) // there may be none
+func heldForArchive(ws *workspace.Workspace) wal.LSN {
+	state, _ := os.ReadFile(ws.Path(dataDir, datadir.SlotPath(archiveSlot))) // there may be none
 	if _, from, ok := datadir.SlotState(state).Holds(); ok && datadir.IsSealed(datadir.SlotPath(archiveSlot), state) {
 		return from
 	}
@@ -38,13 +41,13 @@ func (i *Instance) heldForArchive() wal.LSN {
 
 // inheritArchiveHold gives rewound or copied data the earlier of its former hold and the primary's, and the WAL of the primary's.
 // A new hold would start at the last checkpoint, so three rebuilds in one outage of the storage would leave a gap.
-func (i *Instance) inheritArchiveHold(ctx context.Context, source Source, dir string, own wal.LSN) error {
-	data := datadir.In(i.ws, dir)
+func (r rebuild) inheritArchiveHold(ctx context.Context, own wal.LSN) error {
+	data := r.data()
 	checkpoint, err := data.BackupCheckpoint()
 	if err != nil {
 		return err
 	}
-	theirs, unfetched := i.fetchUnarchived(ctx, source, dir, checkpoint)
+	theirs, unfetched := r.fetchUnarchived(ctx, checkpoint)
 	segments, err := wal.Dir(data.WALDir()).Segments()
 	if from := min(cmp.Or(own, theirs), cmp.Or(theirs, own), checkpoint); from != 0 && len(segments) > 0 {
 		// WAL that is gone must not count towards the limit.
@@ -55,8 +58,8 @@ func (i *Instance) inheritArchiveHold(ctx context.Context, source Source, dir st
 }
 
 // fetchUnarchived returns where the primary's hold starts, or zero, even if it has got only some of that WAL.
-func (i *Instance) fetchUnarchived(ctx context.Context, source Source, dir string, checkpoint wal.LSN) (wal.LSN, error) {
-	conn, err := source.Connect(ctx)
+func (r rebuild) fetchUnarchived(ctx context.Context, checkpoint wal.LSN) (wal.LSN, error) {
+	conn, err := r.source.Connect(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -70,10 +73,10 @@ func (i *Instance) fetchUnarchived(ctx context.Context, source Source, dir strin
 	if _, err := fmt.Sscan(string(results[0].Rows[0][0]), &h.restart, &h.epoch); err != nil {
 		return 0, err
 	}
-	if err := i.RoomForArchive(checkpoint - min(h.restart, checkpoint)); err != nil {
+	if err := roomForArchive(r.ws, checkpoint-min(h.restart, checkpoint)); err != nil {
 		return 0, err
 	}
-	return h.restart, i.fetchWAL(ctx, h, dir)
+	return h.restart, r.fetchWAL(ctx, h)
 }
 
 // HoldForArchive lets go of the WAL before a position. A new hold starts at the last checkpoint. It returns where the hold now starts.

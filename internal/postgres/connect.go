@@ -115,20 +115,20 @@ func Converse(ctx context.Context, conn *pgconn.PgConn, last func(pgproto3.Backe
 // answer without limit. Listen before each Start, or it will retry every
 // millisecond; and close the last run's listener first, whose backlog may hold
 // a connection that says nothing about this run.
-func (i *Instance) ListenUpstream() (net.Listener, error) { return i.listen(upstreamPort) }
+func (i *Instance) ListenUpstream() (net.Listener, error) { return listen(i.ws, upstreamPort) }
 
-func (i *Instance) listen(port int) (net.Listener, error) {
+func listen(ws *workspace.Workspace, port int) (net.Listener, error) {
 	name := socketName(port)
-	if err := i.ws.Remove(name); err != nil {
+	if err := ws.Remove(name); err != nil {
 		return nil, err
 	}
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: i.ws.ShortPath(name)})
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: ws.ShortPath(name)})
 	if err != nil {
 		return nil, err
 	}
 	// By the time of a late Close, the path may name a newer socket.
 	listener.SetUnlinkOnClose(false)
-	if err := i.ws.HandOver(name); err != nil {
+	if err := ws.HandOver(name); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil

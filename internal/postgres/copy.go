@@ -37,10 +37,11 @@ func (i *Instance) Copy(ctx context.Context, source Source, options copier.Optio
 }
 
 func (i *Instance) copy(ctx context.Context, source Source, work *copier.Copy, judge func(verify.Verdict) error) error {
-	if err := i.withSlots(ctx, source, buildingDir, func() error { return work.Fill(ctx, source) }); err != nil {
+	built := rebuild{ws: i.ws, source: source, dir: buildingDir}
+	if err := built.withSlots(ctx, func() error { return work.Fill(ctx, source) }); err != nil {
 		return err
 	}
-	dir := datadir.In(i.ws, buildingDir)
+	dir := built.data()
 	verdict, err := i.verifier.Copy(ctx, source, dir, work.Sound())
 	if err == nil {
 		err = makeOwn(ctx, source, dir)
@@ -57,6 +58,40 @@ func (i *Instance) copy(ctx context.Context, source Source, work *copier.Copy, j
 // makeOwn rids copied or rewound data of what is only the other seat's, and checks the small files that are left.
 func makeOwn(ctx context.Context, source Source, dir datadir.Dir) error {
 	return errors.Join(dir.ForgetLastUsed(), dir.RenewConstants(), verify.SmallFiles(ctx, source, dir))
+}
+
+// Adopt puts the finished Copy in the place of the data, if any, and sets that aside. PostgreSQL
+// must be stopped. After a crash or an error, Open or Survey finds either the old data or the new.
+func (i *Instance) Adopt() error {
+	if err := i.requireStopped(); err != nil {
+		return err
+	}
+	if !i.ws.Exists(copyDir) {
+		return errors.New("there is no finished copy to adopt")
+	}
+	if err := i.verifier.NoteCorrupt(); err != nil {
+		return err
+	}
+	if !i.Data.Exists() {
+		return i.ws.Rename(copyDir, dataDir)
+	}
+	if err := i.ws.Rename(dataDir, replacedDir); err != nil {
+		return err
+	}
+	return i.finishSwap()
+}
+
+// finishSwap completes an Adopt that a crash or an error has cut short.
+func (i *Instance) finishSwap() error {
+	if !i.ws.Exists(replacedDir) {
+		return nil
+	}
+	if !i.Data.Exists() && i.ws.Exists(copyDir) {
+		if err := i.ws.Rename(copyDir, dataDir); err != nil {
+			return err
+		}
+	}
+	return i.Quarantine.AddData(replacedDir)
 }
 
 // AbandonCopy frees the room of one that was cut short.

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,6 +35,16 @@ func (i *Instance) CheckWritable() error {
 	return nil
 }
 
+// symptoms are the signs of damage that sessions have met. Server.Damaged judges them.
+type symptoms struct {
+	// misread says that this run has failed to read its data.
+	misread atomic.Bool
+	// overrun has the numbers of the files whose end this run has read past, until they are judged.
+	overrun sync.Map
+	// refused says that some login has met a fault, which is yet to be judged.
+	refused atomic.Bool
+}
+
 const ioError, dataCorrupted, indexCorrupted = "58030", "XX001", "XX002"
 
 // relationFile finds a file's number in a message. That of a temporary table follows a prefix.
@@ -40,7 +52,7 @@ var relationFile = regexp.MustCompile(`base/\d+/(?:t\d+_)?(\d+)`)
 
 // NoteError reports whether an error says that the disk did not give back the data, and if so makes this run Damaged. A client can raise
 // any code, but not from these source files. It can have PostgreSQL read past the end of some files, though, so Damaged judges those.
-func (i *Instance) NoteError(code, file, routine, message string) bool {
+func (s *symptoms) NoteError(code, file, routine, message string) bool {
 	misread := file == "md.c" && (routine == "md_readv_report" || routine == "mdreadv") ||
 		code == ioError && (file == "md.c" || file == "slru.c") ||
 		code == dataCorrupted && file == "bufmgr.c" ||
@@ -50,17 +62,17 @@ func (i *Instance) NoteError(code, file, routine, message string) bool {
 		return false
 	}
 	if found := relationFile.FindStringSubmatch(message); found != nil && code == dataCorrupted && file == "md.c" {
-		i.overrun.Store(found[1], nil)
+		s.overrun.Store(found[1], nil)
 	} else {
-		i.misread.Store(true)
+		s.misread.Store(true)
 	}
 	return true
 }
 
 // NoteFailure is NoteError for a session's error.
-func (i *Instance) NoteFailure(err error) {
+func (s *symptoms) NoteFailure(err error) {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		i.NoteError(failure.Code, failure.File, failure.Routine, failure.Message)
+		s.NoteError(failure.Code, failure.File, failure.Routine, failure.Message)
 	}
 }
 

@@ -52,10 +52,10 @@ type inheritance struct {
 	states map[string][]byte
 }
 
-// withSlots calls fill, which makes dir a copy of the primary's data, and adds the
+// withSlots calls fill, which makes the folder a copy of the primary's data, and adds the
 // primary's slots. If the primary is in reach and has none to give, the copy does without.
-func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fill func() error) error {
-	conn, err := connect(ctx, source, Database, Superuser, nil)
+func (r rebuild) withSlots(ctx context.Context, fill func() error) error {
+	conn, err := connect(ctx, r.source, Database, Superuser, nil)
 	if err != nil {
 		return err
 	}
@@ -65,30 +65,30 @@ func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fil
 	if unavailable != nil && conn.IsClosed() {
 		return unavailable
 	}
-	own := i.heldForArchive()
+	own := heldForArchive(r.ws)
 	if err := fill(); err != nil {
 		return err
 	}
 	if unavailable == nil {
-		unavailable = i.fetchWAL(ctx, h, dir)
+		unavailable = r.fetchWAL(ctx, h)
 	}
-	if err := i.inheritArchiveHold(ctx, source, dir, own); err != nil {
-		i.ws.Log().Warn("this copy may lack WAL that the backups still need", "why", err)
+	if err := r.inheritArchiveHold(ctx, own); err != nil {
+		r.ws.Log().Warn("this copy may lack WAL that the backups still need", "why", err)
 	}
 	// The twin ends with its session, or by DropSurplusSlots.
 	held, err := conn.Exec(ctx, "SELECT"+ofTwin+" AND invalidation_reason IS NULL").ReadAll()
 	// That ends the session too, which is no reason to copy again.
-	if err != nil && execute(ctx, source, Database, "SELECT") != nil {
+	if err != nil && execute(ctx, r.source, Database, "SELECT") != nil {
 		return err
 	}
 	if unavailable == nil && (err != nil || len(held[0].Rows) == 0) {
 		unavailable = errors.New("the primary wrote more than max_slot_wal_keep_size meanwhile")
 	}
 	if unavailable != nil {
-		i.ws.Log().Info("this copy will have to make its own slot", "why", unavailable)
+		r.ws.Log().Info("this copy will have to make its own slot", "why", unavailable)
 		return nil
 	}
-	return i.writeSlots(dir, h.states)
+	return r.writeSlots(h.states)
 }
 
 func (h *inheritance) pin(ctx context.Context) error {
@@ -128,28 +128,28 @@ func (h *inheritance) covers(state datadir.SlotState) bool {
 
 // fetchWAL extends the copy's WAL back to where the slot restarts. It goes from
 // the newest segment to the oldest, so that a failure leaves no gap.
-func (i *Instance) fetchWAL(ctx context.Context, h *inheritance, dir string) error {
-	history, err := wal.Dir(i.ws.Path(dir, "pg_wal")).History(h.epoch)
+func (r rebuild) fetchWAL(ctx context.Context, h *inheritance) error {
+	history, err := wal.Dir(r.ws.Path(r.dir, "pg_wal")).History(h.epoch)
 	if err != nil {
 		return err
 	}
-	newest, err := datadir.In(i.ws, dir).BackupCheckpoint()
+	newest, err := r.data().BackupCheckpoint()
 	if err != nil {
 		return err
 	}
 	for last := newest | (wal.SegmentBytes - 1); last >= h.restart && last >= wal.SegmentBytes; last -= wal.SegmentBytes {
 		name := wal.SegmentName(history.EpochAt(last, h.epoch), last)
-		if i.ws.Exists(filepath.Join(dir, "pg_wal", name)) {
+		if r.ws.Exists(filepath.Join(r.dir, "pg_wal", name)) {
 			continue
 		}
-		if err := i.fetchSegment(ctx, h.conn, dir, name); err != nil {
+		if err := r.fetchSegment(ctx, h.conn, name); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (i *Instance) fetchSegment(ctx context.Context, conn *pgconn.PgConn, dir, name string) error {
+func (r rebuild) fetchSegment(ctx context.Context, conn *pgconn.PgConn, name string) error {
 	path := filepath.Join("pg_wal", name)
 	segment, err := verify.FetchFile(ctx, conn, path)
 	if err != nil {
@@ -158,18 +158,18 @@ func (i *Instance) fetchSegment(ctx context.Context, conn *pgconn.PgConn, dir, n
 	if len(segment) != wal.SegmentBytes {
 		return fmt.Errorf("the primary lacks %s", path)
 	}
-	if err := i.ws.WriteFile(filepath.Join(dir, path), string(segment)); err != nil {
-		return errors.Join(err, i.ws.Remove(filepath.Join(dir, path)))
+	if err := r.ws.WriteFile(filepath.Join(r.dir, path), string(segment)); err != nil {
+		return errors.Join(err, r.ws.Remove(filepath.Join(r.dir, path)))
 	}
 	return nil
 }
 
-func (i *Instance) writeSlots(dir string, states map[string][]byte) error {
+func (r rebuild) writeSlots(states map[string][]byte) error {
 	for slot, state := range states {
 		if state == nil {
 			continue
 		}
-		if err := datadir.In(i.ws, dir).WriteSlot(slot, state); err != nil {
+		if err := r.data().WriteSlot(slot, state); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sync"
-	"sync/atomic"
 
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/quarantine"
@@ -84,12 +82,7 @@ type Instance struct {
 	server   *Server // the last one started
 	// allowedExtensions are those that the database's owner may create, beside the trusted ones.
 	allowedExtensions []string
-	// misread says that this run has failed to read its data.
-	misread atomic.Bool
-	// overrun has the numbers of the files whose end this run has read past, until they are judged.
-	overrun sync.Map
-	// refused says that some login has met a fault, which is yet to be judged.
-	refused atomic.Bool
+	symptoms
 
 	// A limit stays as the data has it, if that lies between least and most.
 	least, most datadir.Limits

@@ -23,62 +23,62 @@ type ownSlot struct {
 }
 
 // neededSlot is nil unless this seat has a slot to keep, and the primary's is of no use.
-func (i *Instance) neededSlot(ctx context.Context, shared wal.LSN) *ownSlot {
-	if own := i.readOwnSlot(shared); own != nil && i.LeaderLacksSlot != nil && i.LeaderLacksSlot(ctx) {
+func (r *rewind) neededSlot(ctx context.Context, shared wal.LSN) *ownSlot {
+	if own := r.readOwnSlot(shared); own != nil && r.instance.LeaderLacksSlot != nil && r.instance.LeaderLacksSlot(ctx) {
 		return own
 	}
 	return nil
 }
 
 // readOwnSlot is nil unless the slot owes nothing to the WAL after shared.
-func (i *Instance) readOwnSlot(shared wal.LSN) *ownSlot {
-	state, _ := os.ReadFile(i.Data.Path(datadir.SlotPath(Slot))) // without it, nothing is confirmed
-	if confirmed := datadir.SlotState(state).Confirmed(); confirmed == 0 || confirmed > shared || i.ws.Exists(filepath.Join(dataDir, UnripeFile)) {
+func (r *rewind) readOwnSlot(shared wal.LSN) *ownSlot {
+	state, _ := os.ReadFile(r.instance.Data.Path(datadir.SlotPath(Slot))) // without it, nothing is confirmed
+	if confirmed := datadir.SlotState(state).Confirmed(); confirmed == 0 || confirmed > shared || r.ws.Exists(filepath.Join(dataDir, UnripeFile)) {
 		return nil
 	}
 	// Those files tell of a rewritten catalog. The primary may have dropped them, and some may be of the lost WAL.
-	if mappings, err := os.ReadDir(i.Data.Path("pg_logical/mappings")); err != nil || len(mappings) > 0 {
+	if mappings, err := os.ReadDir(r.instance.Data.Path("pg_logical/mappings")); err != nil || len(mappings) > 0 {
 		return nil
 	}
 	own := &ownSlot{state: state}
 	_, own.restart, _ = own.state.Holds()
-	own.restartFile, _ = os.ReadFile(i.Data.Path(datadir.RestartFile(own.restart))) // a decoder proves that it can do without
+	own.restartFile, _ = os.ReadFile(r.instance.Data.Path(datadir.RestartFile(own.restart))) // a decoder proves that it can do without
 	return own
 }
 
 // keepOwnSlot puts the slot, if there is one, into the rewound data. A failure costs only that.
-func (i *Instance) keepOwnSlot(ctx context.Context, source Source, own *ownSlot, openSegment string) {
+func (r *rewind) keepOwnSlot(ctx context.Context, own *ownSlot) {
 	if own == nil {
 		return
 	}
-	if err := i.restoreOwnSlot(ctx, source, own, openSegment); err != nil {
-		i.ws.Log().Warn("cannot keep the change stream's slot through the rewind", "err", err)
+	if err := r.restoreOwnSlot(ctx, own); err != nil {
+		r.ws.Log().Warn("cannot keep the change stream's slot through the rewind", "err", err)
 		return
 	}
-	i.ws.Log().Info("keeps its own slot through the rewind, since the primary's cannot continue the change stream")
+	r.ws.Log().Info("keeps its own slot through the rewind, since the primary's cannot continue the change stream")
 }
 
-func (i *Instance) restoreOwnSlot(ctx context.Context, source Source, own *ownSlot, openSegment string) error {
-	conn, err := source.Connect(ctx)
+func (r *rewind) restoreOwnSlot(ctx context.Context, own *ownSlot) error {
+	conn, err := r.source.Connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	open, _ := wal.ParseSegmentName(openSegment)
-	if err := i.fetchWAL(ctx, &inheritance{conn: conn, restart: own.restart, epoch: open.Epoch}, rewindingDir); err != nil {
+	open, _ := wal.ParseSegmentName(r.openSegment)
+	if err := r.fetchWAL(ctx, &inheritance{conn: conn, restart: own.restart, epoch: open.Epoch}); err != nil {
 		return err
 	}
 	// The primary's files are those of a slot that began later, and knows less.
 	folder := filepath.Join(rewindingDir, datadir.RestartFolder)
-	theirs, err := os.ReadDir(i.ws.Path(folder))
+	theirs, err := os.ReadDir(r.ws.Path(folder))
 	for _, file := range theirs {
-		err = errors.Join(err, i.ws.Remove(filepath.Join(folder, file.Name())))
+		err = errors.Join(err, r.ws.Remove(filepath.Join(folder, file.Name())))
 	}
 	if err == nil && own.restartFile != nil {
-		err = i.ws.WriteFile(filepath.Join(rewindingDir, datadir.RestartFile(own.restart)), string(own.restartFile))
+		err = r.ws.WriteFile(filepath.Join(rewindingDir, datadir.RestartFile(own.restart)), string(own.restartFile))
 	}
 	if err != nil {
 		return err
 	}
-	return datadir.In(i.ws, rewindingDir).WriteSlot(Slot, own.state)
+	return r.data().WriteSlot(Slot, own.state)
 }

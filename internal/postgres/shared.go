@@ -34,7 +34,7 @@ func historyOf(ctx context.Context, source Source, openSegment string) (wal.Hist
 
 // sharedSegments lists this log's segments that end before the primary's parts from it.
 // It finds none unless the primary descends from this log's last epoch.
-func (i *Instance) sharedSegments(theirs wal.History, end wal.Position) (names []string) {
+func (r *rewind) sharedSegments(theirs wal.History, end wal.Position) (names []string) {
 	at := slices.IndexFunc(theirs, func(fork wal.Position) bool { return fork.Epoch == end.Epoch })
 	if at < 0 {
 		return nil
@@ -42,7 +42,7 @@ func (i *Instance) sharedSegments(theirs wal.History, end wal.Position) (names [
 	fork := min(theirs[at].LSN, end.LSN)
 	for next := fork - fork%wal.SegmentBytes; next > 0; next -= wal.SegmentBytes {
 		name := wal.SegmentName(theirs.EpochAt(next-1, end.Epoch), next-1)
-		if !i.ws.Exists(filepath.Join(walDir, name)) {
+		if !r.ws.Exists(filepath.Join(walDir, name)) {
 			break
 		}
 		names = append(names, name)
@@ -51,12 +51,12 @@ func (i *Instance) sharedSegments(theirs wal.History, end wal.Position) (names [
 }
 
 // keeping calls rewind with a source that hides the segments, and puts them into its result.
-func (i *Instance) keeping(segments []string, source Source, rewind func(Source) error) error {
-	defer func() { _ = i.ws.Remove(sharedDir) }() // or the next Open does
-	if err := errors.Join(i.ws.Remove(sharedDir), os.Mkdir(i.ws.Path(sharedDir), 0o700)); err != nil {
+func (r *rewind) keeping(segments []string, source Source, rewind func(Source) error) error {
+	defer func() { _ = r.ws.Remove(sharedDir) }() // or the next Open does
+	if err := errors.Join(r.ws.Remove(sharedDir), os.Mkdir(r.ws.Path(sharedDir), 0o700)); err != nil {
 		return err
 	}
-	if err := i.linkAll(segments, walDir, sharedDir); err != nil {
+	if err := r.linkAll(segments, walDir, sharedDir); err != nil {
 		return err
 	}
 	err := rewind(func(ctx context.Context) (net.Conn, error) {
@@ -69,12 +69,12 @@ func (i *Instance) keeping(segments []string, source Source, rewind func(Source)
 	if err != nil {
 		return err
 	}
-	return i.linkAll(segments, sharedDir, filepath.Join(rewindingDir, "pg_wal"))
+	return r.linkAll(segments, sharedDir, filepath.Join(rewindingDir, "pg_wal"))
 }
 
-func (i *Instance) linkAll(names []string, from, to string) error {
+func (r *rewind) linkAll(names []string, from, to string) error {
 	for _, name := range names {
-		if err := os.Link(i.ws.Path(from, name), i.ws.Path(to, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := os.Link(r.ws.Path(from, name), r.ws.Path(to, name)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

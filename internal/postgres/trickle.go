@@ -15,10 +15,10 @@ import (
 
 const trickleBytes = 16 << 20
 
-// trickle has what comes from source written out as it fills dir.
+// trickle has what comes from source written out as it fills the folder.
 // Synced only at the end, gigabytes would queue ahead of the WAL of
 // every other seat on that disk.
-func (i *Instance) trickle(source Source, dir string) Source {
+func (r rebuild) trickle(source Source) Source {
 	return func(ctx context.Context) (net.Conn, error) {
 		conn, err := source(ctx)
 		if err != nil {
@@ -29,7 +29,7 @@ func (i *Instance) trickle(source Source, dir string) Source {
 			const coarseness = 10 * time.Millisecond // of files' times
 			last := since.Add(-coarseness)
 			since = time.Now()
-			writeOut(i.ws.Path(dir), last)
+			writeOut(r.ws.Path(r.dir), last)
 		}), nil
 	}
 }
