@@ -31,6 +31,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 		field, _ := reflect.TypeFor[execute.Session]().FieldByName(name)
 		return field.Type
 	}
+	snapshots, _ := reflect.TypeFor[txn.Coordinator]().FieldByName("snapshots")
 	for of, fate := range map[reflect.Type]fates{
 		reflect.TypeFor[session](): {
 			carried: "skipping", disposable: "client planner carried timeouts terminated round", parts: "State exec overlaps co settings",
@@ -40,8 +41,9 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 			disposable: "View Interrupt ends Lookups teller watched activity line told retriesWide carried Hot work", parts: "Config",
 		},
 		reflect.TypeFor[txn.Coordinator](): {
-			carried: "Keeper", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",
+			carried: "Keeper", disposable: "irrevocable Shared origin heard Guard Translator outdated", parts: "State portals snapshots",
 		},
+		snapshots.Type: {pinning: "dumped", disposable: "co onTrial observers"},
 		reflect.TypeFor[guc.Session](): {
 			carried: "token reported startup stored committed customs", pinning: "session current", disposable: "shared backends client",
 		},

@@ -80,19 +80,15 @@ type Coordinator struct {
 	clock.Keeper
 	dynamic.Guard
 	usertype.Translator
-	// onTrial sees the requests of Run while Trial is under way.
-	onTrial func(*exchange)
-	// dumped is shard 0's part of the last cut that was taken for a dump.
-	dumped *part
+	snapshots
 	// outdated is the last map that has misrouted a request, and been replaced.
 	outdated *owners.Map
-	// observers are for the next call of runHeld.
-	observers snapshot.Observers
 }
 
 // NewCoordinator returns one for a client. Start must come before its other methods.
 func (sh *Shared) NewCoordinator(of *State, portals Portals, host netip.Addr) *Coordinator {
 	co := &Coordinator{Shared: sh, State: of, portals: portals, origin: origin{host: host}}
+	co.snapshots = snapshots{co: co}
 	of.Interrupt.hangUps = &sh.hangUps
 	of.token, of.Locks = sh.codec.NewSession(), advisory.New(lockSession{co})
 	co.Keeper = clock.NewKeeper(clockHost{co}, &of.Tx.Clock)

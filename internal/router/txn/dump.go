@@ -14,13 +14,14 @@ import (
 // Isolate comes before each statement, and may make its transaction wide. It is then CheckIsolation, but for a dump. That is a REPEATABLE READ block
 // whose first statement is zoneproof.begin_dump(). It takes a cut of all shards (rule 20), and may only copy
 // whole tables from it: a global index, for one, is swept with no regard for an old cut.
-func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
+func (s *snapshots) Isolate(p *plan.Plan, at *Place) error {
+	co := s.co
 	tx := &co.Tx
 	if err := tx.checkGrowth(at); err != nil {
 		return err
 	}
 	tx.dumps = tx.dumps || p.BeginsDump()
-	switch dumping := co.dumped != nil && co.dumped == tx.part(0); {
+	switch dumping := s.dumped != nil && s.dumped == tx.part(0); {
 	case p.Has(effect.CopiesNumbers) && !tx.dumps && at.Shards != nil: // no dump keeps the meaning of an OID
 		return plan.ErrOwnNumber
 	case dumping && slices.ContainsFunc(at.Shards, func(shard int) bool { return !tx.IsOpen(shard) }):
@@ -31,8 +32,8 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 		return pgmsg.Unsupported("after zoneproof.begin_dump() a transaction can only copy tables out", "Use COPY table TO STDOUT, or end the transaction.")
 	case p.BeginsDump() && co.modes().Isolation == repeatableRead && tx.explicit && tx.Untouched() && !co.pipeline.pending() &&
 		!co.Settings().Replica:
-		err := co.cutAllShards(at.Catalog)
-		co.dumped = tx.part(0)
+		err := s.cutAllShards(at.Catalog)
+		s.dumped = tx.part(0)
 		return err
 	case co.modes().Isolation == repeatableRead && at.takesSnapshot() && p.Kind != plan.Maintenance && !p.BeginsDump():
 		if err := co.widenFor(p, co.wantsWide(p, at)); err != nil {
@@ -42,11 +43,12 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 	return co.CheckIsolation(p, at)
 }
 
-func (co *Coordinator) cutAllShards(under *catalog.Catalog) error {
+func (s *snapshots) cutAllShards(under *catalog.Catalog) error {
+	co := s.co
 	tx, shards := &co.Tx, co.AllShards()
 	tx.early.freeSpares() // those are no cut
 	tx.early.taken = false
-	err := co.Cut(shards, &footprint.Everything, false, func(shard int) Request {
+	err := s.Cut(shards, &footprint.Everything, false, func(shard int) Request {
 		steps := []wire.Step{{Op: wire.Query, SQL: "SELECT"}}
 		if tx.IsOpen(shard) {
 			steps = append(tx.BeginAgain(), steps...)

@@ -12,13 +12,14 @@ import (
 const boundPatience = time.Second
 
 // tryReplicas is Trial for a statement that may read replicas.
-func (co *Coordinator) tryReplicas(run func() error) (passed bool, err error) {
+func (s *snapshots) tryReplicas(run func() error) (passed bool, err error) {
+	co := s.co
 	if co.commits.Torn() {
 		return false, nil
 	}
 	sent := time.Now()
 	co.Tx.tentative = true
-	tried, err := co.watchTrial(new(wire.Cut), run)
+	tried, err := s.watchTrial(new(wire.Cut), run)
 	if co.Tx.tentative = false; err == nil && !snapshot.Agree(tried, sent) {
 		return false, nil
 	}

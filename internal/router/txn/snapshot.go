@@ -11,17 +11,29 @@ import (
 	"zoneproof/internal/wire"
 )
 
+// snapshots takes the global snapshots of one session.
+type snapshots struct {
+	co *Coordinator
+	// onTrial sees the requests of Run while Trial is under way.
+	onTrial func(*exchange)
+	// dumped is shard 0's part of the last cut that was taken for a dump.
+	dumped *part
+	// observers are for the next call of runHeld.
+	observers snapshot.Observers
+}
+
 // Trial calls run, and reports whether the requests that it made with Run took a global snapshot.
 // If that is unlikely, it calls nothing. Quick says that they are known to run briefly, and whole is as in a Request.
-func (co *Coordinator) Trial(shards []int, whole, quick bool, run func() error) (passed bool, err error) {
+func (s *snapshots) Trial(shards []int, whole, quick bool, run func() error) (passed bool, err error) {
+	co := s.co
 	if co.ReadsReplicas(whole) {
-		return co.tryReplicas(run)
+		return s.tryReplicas(run)
 	}
 	trial := co.commits.NewTrial(shards, co.replicasWouldDo(whole), func() bool { return quick && snapshot.Near(co.fleet.RoundTrip(shards)) })
 	if trial == nil {
 		return false, nil
 	}
-	tried, err := co.watchTrial(&trial.Cut, run)
+	tried, err := s.watchTrial(&trial.Cut, run)
 	if !trial.Passed(tried) || err != nil {
 		return false, err
 	}
@@ -30,17 +42,17 @@ func (co *Coordinator) Trial(shards []int, whole, quick bool, run func() error) 
 }
 
 // watchTrial gives a cut to the requests that run makes, and returns them.
-func (co *Coordinator) watchTrial(cut *wire.Cut, run func() error) (tried round, err error) {
-	co.onTrial = func(x *exchange) { x.request.Cut, tried = cut, append(tried, x) }
-	defer func() { co.onTrial = nil }()
+func (s *snapshots) watchTrial(cut *wire.Cut, run func() error) (tried round, err error) {
+	s.onTrial = func(x *exchange) { x.request.Cut, tried = cut, append(tried, x) }
+	defer func() { s.onTrial = nil }()
 	err = run()
 	return tried, err
 }
 
 // Cut has shards take a global snapshot, with requests that it may make several times. Each must
 // replace the snapshot of the one before, and each shard must get another request afterwards.
-func (co *Coordinator) Cut(shards []int, rows *footprint.Footprint, whole bool, request func(shard int) Request) error {
-	_, err := (&reader{co, shards, rows, whole, request}).take(false)
+func (s *snapshots) Cut(shards []int, rows *footprint.Footprint, whole bool, request func(shard int) Request) error {
+	_, err := (&reader{s.co, shards, rows, whole, request}).take(false)
 	return err
 }
 
@@ -75,7 +87,8 @@ func (r *reader) take(pauses bool) (round, error) {
 }
 
 // runHeld is Run for a fan that has Held.
-func (co *Coordinator) runHeld(f Fan) error {
+func (s *snapshots) runHeld(f Fan) error {
+	co := s.co
 	bare := &reader{co, f.Shards, f.Held, false, func(shard int) Request {
 		r := f.Request(shard)
 		r.Steps, r.Sink = nil, nil
@@ -88,7 +101,7 @@ func (co *Coordinator) runHeld(f Fan) error {
 		})
 		return made, err
 	}}
-	return held.Run(&co.observers)
+	return held.Run(&s.observers)
 }
 
 // crowdPatience is how long a statement waits for a backend while it may hold those of higher shards.

@@ -43,7 +43,7 @@ func (co *Coordinator) recoverLevels(shard int, steps []wire.Step) {
 			co.carried.hear(shard, &wire.Reply{Levels: []wire.Level{wire.NoLevel(name)}})
 		}
 	}
-	co.tryLevels(co.Interrupt.life)
+	co.unheard.try(co.Interrupt.life, co.Shared)
 }
 
 // sequencesOf lists the interleaved ones that a step may have drawn from.
@@ -61,21 +61,20 @@ func (co *Coordinator) sequencesOf(step *wire.Step) []string {
 	return names
 }
 
-func (co *Coordinator) tryLevels(ctx context.Context) {
-	if co.unheard.tried {
+func (u *unheard) try(ctx context.Context, sh *Shared) {
+	if u.tried {
 		return
 	}
-	co.unheard.tried = true
+	u.tried = true
 	ctx, cancel := context.WithTimeout(ctx, levelsPatience)
 	defer cancel()
-	for shard := range co.unheard.byShard {
-		co.askLevels(ctx, shard)
+	for shard := range u.byShard {
+		u.ask(ctx, sh, shard)
 	}
 }
 
-func (co *Coordinator) askLevels(ctx context.Context, shard int) (heard bool) {
-	u := &co.unheard
-	if heard = co.levels.Inherit(ctx, co.fleet.AskPrimary, shard, u.byShard[shard], u.noted); heard {
+func (u *unheard) ask(ctx context.Context, sh *Shared, shard int) (heard bool) {
+	if heard = sh.levels.Inherit(ctx, sh.fleet.AskPrimary, shard, u.byShard[shard], u.noted); heard {
 		delete(u.byShard, shard)
 	}
 	return heard
@@ -89,7 +88,7 @@ func (x *exchange) awaitLevels() error {
 		return nil
 	}
 	defer co.Waiting.End(co.Waiting.Begin())
-	co.tryLevels(x.ctx)
+	co.unheard.try(x.ctx, co.Shared)
 	for shard, names := range co.unheard.byShard {
 		if shard == x.part.shard || !x.mayDraw(names) {
 			continue
@@ -119,7 +118,7 @@ func (x *exchange) insistOnLevels(shard int) error {
 		} else if err != nil {
 			return err
 		}
-		if stream.Close(); x.co.askLevels(ctx, shard) {
+		if stream.Close(); x.co.unheard.ask(ctx, x.co.Shared, shard) {
 			return nil
 		}
 	}
