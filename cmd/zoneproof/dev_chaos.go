@@ -20,13 +20,7 @@ ended by itself, and no prepared transaction is left. A failed run keeps its fol
   zoneproof dev chaos --seed 7 --duration 2h
   zoneproof dev chaos --faults 20 --kinds mid-rewind,old-disk`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			binary, err := clusterBinary()
-			if err != nil {
-				return err
-			}
-			return chaos.Run(cmd.Context(), binary, config, cmd.OutOrStdout())
-		},
+		RunE: onTemporaryCluster(chaos.Run, &config),
 	}
 	flags := cmd.Flags()
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "fixes the order of the faults, their lengths, and the buyers' arrivals")

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"zoneproof/internal/creds"
 	"zoneproof/internal/frontdoor"
 	"zoneproof/internal/topology"
 )
@@ -14,11 +13,8 @@ import (
 // verify it on its own machine and at some hosts. No process of the cluster takes that for one of its own.
 // If the authority has replaced another, clients may trust either, and the door trusts only the new one.
 func WriteDoor(authorityDir, out string, t *topology.Topology, hosts ...string) error {
-	authority, err := creds.Load(authorityDir)
+	authority, err := loadAuthority(authorityDir, t)
 	if err != nil {
-		return err
-	}
-	if err := requireAuthority(authority, t); err != nil {
 		return err
 	}
 	identity, err := authority.IssueServer("door", slices.Concat(frontdoor.Hosts, hosts)...)

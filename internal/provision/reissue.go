@@ -23,11 +23,8 @@ import (
 // old one vouches for that, and stays the one that is trusted, so processes with old and
 // new credentials admit each other. A second Reissue, by the successor, ends that trust.
 func Reissue(dir string, t *topology.Topology, authorityDir, successorDir string) error {
-	authority, err := creds.Load(authorityDir)
+	authority, err := loadAuthority(authorityDir, t)
 	if err != nil {
-		return err
-	}
-	if err := requireAuthority(authority, t); err != nil {
 		return err
 	}
 	if err := checkAbsent([]string{dir, successorDir}); err != nil {
@@ -48,11 +45,15 @@ func Reissue(dir string, t *topology.Topology, authorityDir, successorDir string
 	return errors.Join(err, from.issueOperator(dir, t))
 }
 
-func requireAuthority(authority *creds.Identity, t *topology.Topology) error {
-	if !authority.Certificate.Leaf.IsCA || !strings.Contains(authority.Name(), t.Cluster) {
-		return fmt.Errorf("%q is not an authority of cluster %s: name the authority folder that init wrote", authority.Name(), t.Cluster)
+func loadAuthority(dir string, t *topology.Topology) (*creds.Identity, error) {
+	authority, err := creds.Load(dir)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if !authority.Certificate.Leaf.IsCA || !strings.Contains(authority.Name(), t.Cluster) {
+		return nil, fmt.Errorf("%q is not an authority of cluster %s: name the authority folder that init wrote", authority.Name(), t.Cluster)
+	}
+	return authority, nil
 }
 
 // issuer writes credentials.

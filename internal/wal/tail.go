@@ -99,6 +99,16 @@ func (d Dir) Check(ctx context.Context, from LSN, end Position) error {
 
 // visit shows each record that ends after from, and no later than end.
 func (d Dir) visit(ctx context.Context, from LSN, end Position, each func(*Record)) error {
+	return d.walk(ctx, from, end, func(record *Record, _ History) bool {
+		if record.End <= end.LSN {
+			each(record)
+		}
+		return true
+	})
+}
+
+// walk shows the records that end after from, with end's history, until one reaches end or each returns false.
+func (d Dir) walk(ctx context.Context, from LSN, end Position, each func(*Record, History) bool) error {
 	if from >= end.LSN {
 		return nil
 	}
@@ -106,8 +116,8 @@ func (d Dir) visit(ctx context.Context, from LSN, end Position, each func(*Recor
 	if err == nil {
 		// The segment of a fork is whole only under the later timeline.
 		err = d.scan(from-from%pageBytes, func(at LSN) Epoch { return history.EpochAt(at, end.Epoch) }, func(record *Record) bool {
-			if record.End > from && record.End <= end.LSN {
-				each(record)
+			if record.End > from && !each(record, history) {
+				return false
 			}
 			return record.End < end.LSN && ctx.Err() == nil
 		})

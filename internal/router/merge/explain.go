@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"zoneproof/internal/pgsql"
 )
 
 // Route says in words which shards run a statement. With none, any may.
@@ -37,7 +39,7 @@ type explainer struct {
 
 func (e *explainer) say(format string, args ...any) {
 	if line := fmt.Sprintf(format, args...); e.Plan.Explain.Text {
-		e.rows = append(e.rows, row{values: appendValue(nil, []byte(line))})
+		e.rows = append(e.rows, row{values: pgsql.AppendValue(nil, []byte(line))})
 	}
 }
 

@@ -62,14 +62,6 @@ func sizeOf(rows []row) (size int) {
 	return size
 }
 
-func appendValue(values, value []byte) []byte {
-	size := int32(len(value))
-	if value == nil {
-		size = -1
-	}
-	return append(binary.BigEndian.AppendUint32(values, uint32(size)), value...)
-}
-
 func streamOf(rows []row) stream {
 	return func() (all []row, _ error) {
 		all, rows = rows, nil

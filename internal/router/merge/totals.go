@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
 )
 
 // onlyCalls reports whether a query's one row has nothing but calls of some aggregates.
@@ -53,7 +55,7 @@ func (r *run) totals(st *step, formats []int16) (stream, error) {
 // counts runs a step in parts, and adds up their rows.
 func (r *run) counts(st *step, formats []int16) (stream, error) {
 	next, err := r.inParts(st, Statement{SQL: st.sql})
-	all := []row{{values: bytes.Repeat(appendValue(nil, []byte("0")), st.width)}}
+	all := []row{{values: bytes.Repeat(pgsql.AppendValue(nil, []byte("0")), st.width)}}
 	for err == nil {
 		var rows []row
 		if rows, err = next(); len(rows) == 0 {
@@ -72,7 +74,7 @@ func addRows(rows []row, width int, formats []int16, isInteger func(column int) 
 		if !ok {
 			return nil
 		}
-		total = appendValue(total, sum)
+		total = pgsql.AppendValue(total, sum)
 	}
 	return streamOf([]row{{values: total}})
 }

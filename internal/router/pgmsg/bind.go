@@ -3,17 +3,15 @@ package pgmsg
 import (
 	"bytes"
 	"encoding/binary"
+
+	"zoneproof/internal/pgsql"
 )
 
 // BindValues returns the end of a Bind message whose parameters are in text format.
 func BindValues(params [][]byte, resultFormats []int16) []byte {
 	values := binary.BigEndian.AppendUint16([]byte{0, 0}, uint16(len(params)))
 	for _, param := range params {
-		size := int32(len(param))
-		if param == nil {
-			size = -1
-		}
-		values = append(binary.BigEndian.AppendUint32(values, uint32(size)), param...)
+		values = pgsql.AppendValue(values, param)
 	}
 	return AppendFormats(values, resultFormats)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/sql/timeword"
 	"zoneproof/internal/stepwise"
 )
@@ -239,11 +240,7 @@ func (p *pipeline) undo(skipped part) {
 func AppendValues(values []byte, params ...[]byte) []byte {
 	values = binary.BigEndian.AppendUint16(append(values, 0, 1, 0, 1), uint16(len(params)))
 	for _, param := range params {
-		size := int32(len(param))
-		if param == nil {
-			size = -1
-		}
-		values = append(binary.BigEndian.AppendUint32(values, uint32(size)), param...)
+		values = pgsql.AppendValue(values, param)
 	}
 	return append(values, 0, 1, 0, 1)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/scatter"
 	"zoneproof/internal/router/pgmsg"
@@ -102,11 +103,7 @@ func (in *insertion) shareParams(share *plan.Share) (types []uint32, values []by
 	}
 	values = binary.BigEndian.AppendUint16(pgmsg.AppendFormats(nil, formats), uint16(len(share.Params)))
 	for _, i := range share.Params {
-		size := int32(len(all.Values[i]))
-		if all.Values[i] == nil {
-			size = -1
-		}
-		types, values = append(types, all.OIDs[i]), append(binary.BigEndian.AppendUint32(values, uint32(size)), all.Values[i]...)
+		types, values = append(types, all.OIDs[i]), pgsql.AppendValue(values, all.Values[i])
 	}
 	if share.Numbered && len(results) > 1 {
 		results = append(slices.Clone(results), 0)
