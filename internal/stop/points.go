@@ -17,6 +17,8 @@ const (
 	AfterLookup Point = "after-lookup"
 	// AfterSurvey is when the shards have said where their parts of a sequence stand, and none has drawn for the statement's rows.
 	AfterSurvey Point = "after-survey"
+	// BeforeSpread is when a router is about to take its sequences' levels to the shards, and its last round has ended.
+	BeforeSpread Point = "before-spread"
 
 	// AfterCopy is when a step's target has its copy, and nothing is held.
 	AfterCopy Point = "after-copy"

@@ -5,6 +5,6 @@
 **Cause.** A shard whose part of the sequence is behind [catches up](../decisions/sequences-keep-level.md) before the statement runs. That takes the sequence's lock, and the trigger asks for the log's only later. `TRUNCATE` takes them in the other order.
 Behind a locked log, `pg_locks` showed the sequence's lock held in each of the 8 trials that deadlocked, and in none of the other 16. A client's own insert into the log never held it.
 
-**Not fixed.** To lock the log first would make a write wait for tables that its trigger may never touch.
+**Not fixed.** To lock the log first would make a write wait for tables that its trigger may never touch. A savepoint can't give the sequence's lock back, since `nextval` takes it for the whole transaction.
 
-**Test.** `TestWaitsEnd/a_trigger's_draw_behind_a_restart` is expected to fail.
+**Test.** `TestATriggersDrawBehindARestart` is expected to fail. It holds the router's spread of levels, so that the shard is sure to be behind.

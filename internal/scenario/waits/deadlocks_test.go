@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/stop"
 )
 
 const deadlock = "40P01"
@@ -55,21 +58,20 @@ func testDefaultKeyBehindMigration(s stage) {
 }
 
 // A shard that is behind catches up before the statement runs, and so locks the sequence before a trigger locks its table.
-// Routers also spread levels in the background, so the insert follows the draws at once, and has many tries.
-func testTriggersDrawBehindARestart(s stage) {
+func TestATriggersDrawBehindARestart(t *testing.T) {
+	s, cluster := ownStage(t, dev.Options{Shards: 2, Routers: 1, Direct: true})
+	cluster.StopAt(stop.BeforeSpread)() // for good, so that shard 1 stays behind
 	s.owner.must(`CREATE TABLE log (k int, id serial); SELECT zoneproof.shard_table('log', 'k');
 		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (new.k); RETURN NULL; END';
 		CREATE TRIGGER record AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION record()`)
-	defer s.owner.must("DROP TABLE log; DROP FUNCTION record CASCADE")
+	s.owner.must("INSERT INTO log SELECT KA FROM unnest(array_fill(0, '{9}'))")
 	app, migration, awaitBlocked := s.patient(), s.patient(), s.blockedOn(1)
+	migration.must("BEGIN; LOCK log")
+	logged := app.start("UPDATE t SET v = 1 WHERE k = KB")
+	awaitBlocked(1)
 	var err error
-	for try := 0; try < 30 && err == nil; try++ {
-		migration.must("BEGIN; LOCK log")
-		logged := app.start("BEGIN; SELECT nextval('log_id_seq') FROM generate_series(1, 9); COMMIT; UPDATE t SET v = 1 WHERE k = KB")
-		awaitBlocked(1)
-		if outcomes := <-migration.start("TRUNCATE log RESTART IDENTITY; COMMIT") + " " + <-logged; strings.Contains(outcomes, deadlock) {
-			err = errors.New(outcomes)
-		}
+	if outcomes := <-migration.start("TRUNCATE log RESTART IDENTITY; COMMIT") + " " + <-logged; outcomes != "ok ok" {
+		err = errors.New(outcomes)
 	}
 	knownbug.Expect(s, "trigger-locks-a-sequence-before-its-table", err, deadlock)
 }

@@ -30,7 +30,7 @@ func TestWaitsEnd(t *testing.T) {
 		"a steady sender": testSteadySender, "an unfinished index": testUnfinishedIndex, "a build that is often cut short": testBuildThatIsOftenCutShort,
 		"a steady setter": testSteadySetter, "a slow reader": testSlowReader, "a veiled exit on error": testVeiledExitOnError,
 		"an interrupted rebuild": testInterruptedRebuild, "use of an unfinished index": testUseOfAnUnfinishedIndex, "the end of a unique build": testEndOfAUniqueBuild,
-		"a default key behind a migration": testDefaultKeyBehindMigration, "a trigger's draw behind a restart": testTriggersDrawBehindARestart,
+		"a default key behind a migration": testDefaultKeyBehindMigration,
 	}) {
 		t.Run(name, func(t *testing.T) { test(newStage(t, cluster)) })
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
@@ -113,6 +114,7 @@ type Caller func(ctx context.Context, shard int, call wire.Call) (wire.Answer, e
 func (l *Levels) Spread(ctx context.Context, shards func() int, call Caller) {
 	// At random, or else a router that is cut off from some shard might be picked every time.
 	for chans.Sleep(ctx, wire.SpreadInterval+rand.N(wire.SpreadInterval/3)) {
+		stop.Within(ctx, stop.BeforeSpread)
 		l.spreadOnce(ctx, shards(), call)
 	}
 }
