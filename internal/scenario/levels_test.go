@@ -142,6 +142,11 @@ func TestAPlannedFailoverFailsNoCopyThatHasDrawn(t *testing.T) {
 	s.Unsteady()
 	operator.must("SELECT zoneproof.switchover(1)")
 	lift()
+	s.Steady()
+	// The new primary dates a draw by the quickest of this router's writes, so one slow request must not be the only one.
+	for other, i := s.near(s.a), 0; i < 20; i++ {
+		other.must(addSQL(s.keyOn(1)))
+	}
 	release()
-	knownbug.Expect(t, "key-drawn-before-the-tables-lock", <-copied, "the schema changed while it ran")
+	knownbug.Expect(t, "key-drawn-before-the-tables-lock", <-copied, "failed over or restarted after its serials were drawn")
 }

@@ -23,6 +23,7 @@ Beside 15 writers, 24 such transactions caused 67 errors of duplicate keys befor
 **Second fix.** A failover freed the lock, and the new primary knew of no reset, so the waiting insert came with its old key. A primary now takes every value that was drawn before it began to serve for outdated.
 To store the tables' names on the shard would be exact, but needs a durable write that no rollback undoes. That was not built.
 
-**Cost of that.** An insert that a failover held draws again. If it can't start over, as a `COPY` or an insert into several shards of which its block has used one, it gets 40001, even in a planned failover, with a message that blames a change of the schema.
+**Cost of that.** An insert that a failover held draws again. If it can't start over, as a `COPY` or an insert into several shards of which its block has used one, it gets 40001, even in a planned failover. The message says so; at first it blamed a change of the schema.
+To spare a planned one, the old primary would have to hand over its resets, with their times by another machine's clock.
 
 **Tests.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`, `TestKeyDrawnBehindALockThatAFailoverFrees`, and those of `node/serve/levels`. `TestAPlannedFailoverFailsNoCopyThatHasDrawn` is expected to fail.

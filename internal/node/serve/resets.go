@@ -7,7 +7,10 @@ import (
 	"zoneproof/internal/wire"
 )
 
-const reasonReset = "a sequence may have been set after its values were drawn"
+const (
+	reasonReset      = "a sequence may have been set after its values were drawn"
+	reasonNewPrimary = "a shard failed over or restarted after its serials were drawn"
+)
 
 // followResets comes once a request has run. One that commits has been checked before that.
 func (j *job) followResets() {
@@ -28,7 +31,11 @@ func (j *job) checkDrawn() {
 		return
 	}
 	for i := range j.Steps {
-		if drawn := j.Steps[i].Drawn; drawn != nil && (j.predatesDuty(drawn) || j.server.resets.Outdates(drawn, &j.resetter)) {
+		switch drawn := j.Steps[i].Drawn; {
+		case drawn == nil:
+		case j.predatesDuty(drawn):
+			j.refuse(wire.WrongCatalog, reasonNewPrimary)
+		case j.server.resets.Outdates(drawn, &j.resetter):
 			j.refuse(wire.WrongCatalog, reasonReset)
 		}
 	}

@@ -24,7 +24,7 @@ var ErrSchemaChanged = errors.New("the schema changed while it ran")
 type StaleCatalog struct { //nolint:errname // it is a signal, and never reaches a client
 	shard   int
 	version uint64
-	// misrouted is that map, if it was the map, and reason is then the shard's.
+	// misrouted is that map, if it was the map. The reason is the shard's, if that was no change of the schema.
 	misrouted *owners.Map
 	reason    string
 	Command   int

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 	"testing"
@@ -85,6 +86,21 @@ func TestAPartThatWasLostBehindAnotherErrorNeverOpensAgain(t *testing.T) {
 	assert.Error(t, co.Run(both))
 	assert.Error(t, co.Commit())
 	assert.Equal(t, []string{"1: a, stay", "0: b, stay", "1: b, stay"}, c.log)
+}
+
+func TestARefusalOfDrawnValuesBlamesNoChangeOfTheSchema(t *testing.T) {
+	for reason, want := range map[string]error{wire.ReasonCatalog: ErrSchemaChanged, "it failed over": errors.New("it failed over")} {
+		refusal := replying(wire.Reply{Outcome: wire.WrongCatalog, Reason: reason})
+		co, c := onScript(t, refusal)
+		one := Fan{Shards: []int{1}, Request: func(int) Request { return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "a"}}} }}
+		stale, ok := AsStale(co.Run(one))
+		require.True(t, ok, "a new part may run again")
+		assert.Equal(t, want, TooLate(stale))
+		require.NoError(t, co.AwaitCatalog(stale))
+		require.NoError(t, co.Run(one))
+		c.script = append(c.script, refusal)
+		assert.ErrorContains(t, co.Run(one), want.Error())
+	}
 }
 
 func TestAPartThatMetAStaleCatalogOpensAgainWithTheTransactionsSettings(t *testing.T) {

@@ -57,10 +57,10 @@ func IsMisrouted(err error) bool {
 // TooLate returns the client's error for a StaleCatalog whose statement can't run again.
 func TooLate(stale error) error {
 	switch why, _ := AsStale(stale); {
-	case why.misrouted == nil:
-		return ErrSchemaChanged
 	case why.reason != "":
 		return errors.New(why.reason)
+	case why.misrouted == nil:
+		return ErrSchemaChanged
 	}
 	return ErrRowsMoved
 }
