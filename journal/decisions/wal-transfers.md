@@ -19,5 +19,5 @@ The taker verifies each record, compares the bytes that both logs share, and add
 
 None of the others was built.
 
-**Beside release 0.3.1.** Its gifts and instalments are the same on the wire, and its `zoneproof-bequest/1` is still served. But it takes no transfer from a crashed primary of this release.
-So during an upgrade, with a zone down, such a shard waits for that primary's inspection.
+**Beside release 0.3.1.** Its gifts and instalments are the same on the wire, and its `zoneproof-bequest/1` is still served. But it takes no transfer from a crashed primary, which [at first left a mixed shard waiting](../bugs/old-replica-waits-for-a-crashed-primary.md).
+So a crashed primary gives such a peer a bequest.

@@ -26,6 +26,8 @@ type condition struct {
 	System uint64 `cbor:",omitempty"`
 	// Libraries is their digest, or zero if that is not known.
 	Libraries uint64 `cbor:",omitempty"`
+	// Transfers says that it takes a crashed primary's WAL as it takes any other. Release 0.3.1 needs waltransfer.PreviousPurpose.
+	Transfers bool `cbor:",omitempty"`
 }
 
 // conditions is guarded by Seat.mu.

@@ -45,6 +45,9 @@ func transferEarly(s *Seat) {
 }
 
 func sendEarly(s *Seat, peer election.Seat, lacking election.Gift) {
+	if lacking.After.LSN == lacking.After.LSN.SegmentStart() {
+		return // after a switch the peer may lack the segment's blank rest, and a transfer that differs would cost it a restart
+	}
 	transfer, err := waltransfer.Read(s.postgres.Data, lacking.After, lacking.End)
 	if err != nil {
 		s.log.Warn("cannot read the WAL that a better candidate lacks", "err", err)

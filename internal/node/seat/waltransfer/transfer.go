@@ -43,10 +43,21 @@ func Read(data datadir.Dir, after, end wal.Position) (*Transfer, error) {
 	if !after.Before(end) || !history.Contains(after, end.Epoch) {
 		return nil, cannotBring(after, end)
 	}
-	history = append(history, end)
+	ends := append(slices.Clone(history), end)
 	t := new(Transfer)
-	t.After, t.End = after, history[slices.IndexFunc(history, func(last wal.Position) bool { return last == end || last.LSN > after.LSN })]
-	t.WAL, t.End.LSN, err = log.Excerpt(end.Epoch, after.LSN-1, min(t.End.LSN, after.LSN+usualBytes), func(*wal.Record) {})
+	t.After, t.End = after, ends[slices.IndexFunc(ends, func(last wal.Position) bool { return last == end || last.LSN > after.LSN })]
+	from := after.LSN - 1
+	var lastPage []byte
+	if after.LSN == after.LSN.SegmentStart() { // no scan can begin in the blank pages that a switch of segments leaves
+		if lastPage, err = readLog(data, t.from(), wal.Position{Epoch: history.EpochAt(from, end.Epoch), LSN: after.LSN}); err != nil {
+			return nil, err
+		}
+		from = after.LSN
+	}
+	t.WAL, t.End.LSN, err = log.Excerpt(end.Epoch, from, min(t.End.LSN, after.LSN+usualBytes), func(*wal.Record) {})
+	if lastPage != nil {
+		t.WAL = slices.Concat(lastPage, t.WAL)
+	}
 	return t, err
 }
 
@@ -55,12 +66,17 @@ func (t *Transfer) Verify() error {
 	if t.After.LSN == 0 || !t.After.Before(t.End) {
 		return cannotBring(t.After, t.End)
 	}
-	var end wal.LSN
-	scanner, err := wal.NewScanner(t.from())
-	if err == nil {
-		err = scanner.Feed(t.WAL, func(record *wal.Record) { end = record.End })
+	from, records := t.from(), t.WAL
+	if shared := int(t.After.LSN - from); t.After.LSN == t.After.LSN.SegmentStart() && len(records) > shared && wal.IsBlank(records[:shared]) {
+		from, records = t.After.LSN, records[shared:] // the shorter log ends with a switch of segments
 	}
-	if err != nil || end != t.End.LSN || scanner.At() != end {
+	var end wal.LSN
+	var headless bool
+	scanner, err := wal.NewScanner(from)
+	if err == nil {
+		err = scanner.Feed(records, func(record *wal.Record) { end, headless = record.End, headless || record.Tail && from == t.After.LSN })
+	}
+	if err != nil || headless || end != t.End.LSN || scanner.At() != end {
 		return errors.Join(err, fmt.Errorf("its records do not end at %s", t.End))
 	}
 	return nil

@@ -126,3 +126,55 @@ func TestThePreviousReleasesWALIsTaken(t *testing.T) {
 	require.NoError(t, transfer.AddTo(taker, l.short))
 	require.True(t, slices.Equal(whole, l.tail(t, taker, l.long)))
 }
+
+func TestThePreviousReleaseIsGivenOnlyWholeRecordsThatItLacks(t *testing.T) {
+	l := newLogs(t, 60)
+	give := func(data datadir.Dir, held wal.Position) ([]byte, error) {
+		var link bytes.Buffer // the answer is in it already, and the offer goes behind that
+		require.NoError(t, binary.Write(&link, binary.BigEndian, held))
+		err := GivePrevious(&link, data, l.long)
+		return link.Bytes()[binary.Size(l.long):], err
+	}
+	whole := l.tail(t, l.giver, l.long)
+	sent, err := give(l.giver, l.short)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(whole, sent))
+	sent, err = give(l.giver, l.long)
+	require.NoError(t, err)
+	require.Empty(t, sent)
+
+	whole[bytes.LastIndex(whole, []byte("xxxx"))]++
+	damaged := l.taker(t, whole)
+	for _, held := range []wal.Position{l.short, {}, {Epoch: l.long.Epoch, LSN: l.long.LSN + 8}, {Epoch: l.short.Epoch - 1, LSN: l.short.LSN}} {
+		sent, err = give(damaged, held)
+		require.Error(t, err, held)
+		require.Empty(t, sent, held)
+	}
+}
+
+func TestALogThatEndsWithASwitchOfSegmentsIsContinued(t *testing.T) {
+	pg := pgtest.Start(t, pgtest.Options{})
+	conn := pg.Conn(t, postgres.Superuser)
+	emit := func(size int) wal.Position {
+		lsn, err := wal.ParseLSN(pgtest.Value(t, conn, fmt.Sprintf("SELECT pg_logical_emit_message(false, 'test', repeat('x', %d), true)", size)))
+		require.NoError(t, err)
+		return wal.Position{Epoch: 2, LSN: lsn}
+	}
+	for range 2 { // the second is early in its segment
+		emit(1)
+		pgtest.Value(t, conn, "SELECT pg_switch_wal()")
+	}
+	l := logs{giver: pg.Data, short: emit(1), long: emit(wal.SegmentBytes)}
+	l.short.LSN = l.short.LSN.SegmentStart()
+	l.shorter = l.tail(t, l.giver, l.short)
+	transfer, err := l.take(l.short)
+	require.NoError(t, err)
+	taker := l.taker(t, l.shorter)
+	require.NoError(t, transfer.AddTo(taker, l.short))
+	require.True(t, slices.Equal(l.tail(t, l.giver, l.long), l.tail(t, taker, l.long)))
+
+	shared := l.short.LSN - transfer.from()
+	transfer.WAL = slices.Delete(transfer.WAL, int(shared), int(shared+wal.SegmentBytes))
+	transfer.After.LSN += wal.SegmentBytes
+	require.Error(t, transfer.Verify(), "it begins within a record")
+}
