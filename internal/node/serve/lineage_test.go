@@ -41,13 +41,13 @@ func TestABackendOutlivesDDLThatOnlyChangesTables(t *testing.T) {
 func TestOnlyPlainDDLLeavesItsBackendToOthers(t *testing.T) {
 	n := startNode(t, 4)
 	survives := func(ddl string) bool {
+		n.awaitJudge()
 		open := n.begin(block)
 		pid := open.do(wire.Stay, query("SELECT zoneproof.backend_pid()")).rows[0]
 		open.do(wire.Stay, flagged(wire.DDL, query(ddl)))
 		open.do(wire.Rollback)
-		next := n.begin(block)
-		defer next.do(wire.Commit)
-		return next.do(wire.Stay, query("SELECT zoneproof.backend_pid()")).rows[0] == pid
+		// By now it is back in the pool, or has ended. Whether the next stream gets it depends on what the node is warming.
+		return n.value("SELECT count(*) FROM pg_stat_activity WHERE pid = "+pid) == "1"
 	}
 	n.ddl("CREATE TABLE setting (a text CHECK (set_config('app.note', a, false) <> ''))")
 	for _, ddl := range []string{"CREATE TABLE fresh (id serial, at timestamptz DEFAULT now())", "CREATE INDEX ON t (n)", "TRUNCATE t"} {
