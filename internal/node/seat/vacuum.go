@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/datadir"
 )
@@ -15,10 +16,30 @@ const vacuumDelay = 5 * time.Second
 // Ages say how far vacuum is behind with freezing.
 func (s *Seat) Ages() (datadir.Ages, error) { return s.postgres.Data.Ages() }
 
-// catchUpVacuum makes up for what autovacuum forgot in the failover. A shard that has
-// lost a zone has other needs, so there it waits for as long as autovacuum would.
+// vacuumWait times a new primary's analysis, which takes a whole core. A machine that does a lost zone's work
+// has none to spare, least of all while that zone returns. No wait is longer than autovacuum's.
+type vacuumWait struct {
+	// calm is how long the shard has been whole, with room on its machine.
+	waited, calm time.Duration
+}
+
+func (w *vacuumWait) count(passed time.Duration, whole bool, machine cpu.Usage) {
+	w.waited, w.calm = w.waited+passed, w.calm+passed
+	if !whole || machine.Cores-machine.Busy < min(1, machine.Cores/2) {
+		w.calm = 0
+	}
+}
+
+func (w *vacuumWait) over(naptime time.Duration) bool {
+	return w.calm >= vacuumDelay || w.waited >= naptime
+}
+
+// catchUpVacuum makes up for what autovacuum forgot in the failover.
 func (s *Seat) catchUpVacuum(ctx context.Context, server *postgres.Server) {
-	for waited := time.Second; chans.Sleep(ctx, time.Second); waited += time.Second {
+	var wait vacuumWait
+	var machine cpu.Account
+	for chans.Sleep(ctx, time.Second) {
+		wait.count(time.Second, s.Report().Whole, machine.Since(nil))
 		if now, _ := s.Current(); !now.Status.Admitting {
 			continue // a vacuum of withheld data, or with other libraries, would put what it finds there in the WAL
 		}
@@ -26,7 +47,7 @@ func (s *Seat) catchUpVacuum(ctx context.Context, server *postgres.Server) {
 			continue // even ANALYZE logs the pages whose hints it sets
 		}
 		naptime, err := server.Naptime(ctx)
-		if err == nil && waited < naptime && (waited < vacuumDelay || !s.Report().Whole) {
+		if err == nil && !wait.over(naptime) {
 			continue
 		}
 		if err == nil {
