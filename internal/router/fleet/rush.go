@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/zoneloss"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 )
 
 // rush lets a lost zone's backlog go before replica reads. They compete for the cores of the machines
-// that are left, and a read that waits holds no lock. There is at most one for each report of a zone.
+// that are left, and a read that waits holds no lock. There is at most one for each loss of a zone.
 type rush struct {
 	// over is set while reads wait, and is closed when they may go.
 	over atomic.Pointer[chan struct{}]
@@ -30,9 +32,9 @@ type rush struct {
 }
 
 // tick follows each of the ZoneWatch. A false report holds no request for a primary, and so no read either.
-func (r *rush) tick(shards []*shard, reported bool) {
+func (r *rush) tick(shards []*shard, lost bool) {
 	switch {
-	case r.over.Load() == nil && !reported:
+	case r.over.Load() == nil && !lost:
 		r.began = time.Time{}
 	case r.over.Load() == nil:
 		if r.began.IsZero() && slices.ContainsFunc(shards, func(s *shard) bool { return s.buffered.Load() > 0 }) {
@@ -79,4 +81,25 @@ func (f *Fleet) GiveWay(ctx context.Context, beforeWait func()) (waited bool) {
 		chans.SleepUnless(ctx, LongestRush, *over)
 	}
 	return over != nil
+}
+
+// closure finds a zone that is lost with no silence to report, since its links have all been closed.
+type closure struct {
+	// linked is when each zone last had a link, unless its closure has been found.
+	linked [topology.Zones]time.Time
+	found  time.Time
+}
+
+// tick reports whether it has just found one. As with a silence, the other two zones must be heard, unless this one is reported already.
+func (c *closure) tick(signs [topology.Zones]zoneloss.Sign, reported func(topology.Zone) bool) bool {
+	now := time.Now()
+	for zone := range topology.Zone(topology.Zones) {
+		alone := reported(zone) || signs[(zone+1)%topology.Zones].Heard && signs[(zone+2)%topology.Zones].Heard
+		if signs[zone].Links > 0 {
+			c.linked[zone] = now
+		} else if alone && now.Sub(c.linked[zone]) < LongestRush {
+			c.linked[zone], c.found = time.Time{}, now
+		}
+	}
+	return now.Sub(c.found) < LongestRush
 }

@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
+	"zoneproof/internal/zoneloss"
 )
 
 // giveWay says how long a replica read gives way.
@@ -60,4 +63,52 @@ func TestABacklogThatStaysHoldsReadsOnlyOnce(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		require.Zero(t, <-cl.giveWay())
 	})
+}
+
+func (cl *cluster) killZone(zone topology.Zone) {
+	for _, nodes := range cl.nodes {
+		nodes[zone].kill()
+	}
+}
+
+func TestReadsGiveWayToAKilledZonesBacklogToo(t *testing.T) {
+	// A zone's links may close before it is reported, or after that and before any request is held.
+	for _, silence := range []time.Duration{0, 100 * time.Millisecond} {
+		simulate(t, 4, func(t *testing.T, cl *cluster) {
+			cl.use()
+			cl.muteZone(b, true)
+			time.Sleep(silence)
+			cl.killZone(b)
+			cl.chatter(50*time.Millisecond, a, c)
+			require.Empty(t, cl.Zones.Silent())
+			require.Zero(t, <-cl.giveWay(), "no request is held")
+
+			cl.await(t.Context(), 0, ticket())
+			time.Sleep(15 * time.Millisecond)
+			require.InDelta(t, fleet.LongestRush, <-cl.giveWay(), float64(20*time.Millisecond))
+			cl.chatter(50*time.Millisecond, a, c)
+			require.Zero(t, <-cl.giveWay(), "they have waited for this loss")
+		})
+	}
+}
+
+func TestARouterThatIsLeftWithOneZoneHoldsNoReads(t *testing.T) {
+	simulate(t, 4, func(t *testing.T, cl *cluster) {
+		cl.use()
+		cl.muteZone(c, true)
+		cl.killZone(b)
+		cl.await(t.Context(), 0, ticket())
+		cl.chatter(50*time.Millisecond, a)
+		require.Zero(t, <-cl.giveWay())
+	})
+}
+
+// chatter has a node of each of some zones send something in every tick, as under load.
+func (cl *cluster) chatter(lasting time.Duration, zones ...topology.Zone) {
+	for range 2 * lasting / zoneloss.Tick {
+		for _, zone := range zones {
+			cl.nodes[0][zone].become(replica(2))
+		}
+		time.Sleep(zoneloss.Tick / 2)
+	}
 }

@@ -29,6 +29,7 @@ type ZoneWatch struct {
 
 	// These belong to run.
 	witness zoneloss.Witness
+	closure closure
 	strain  pulse.Strain
 	links   [topology.Zones][]*nodeLink
 	reports uint64
@@ -85,6 +86,7 @@ func (z *ZoneWatch) inUse() bool {
 
 func (z *ZoneWatch) tick(late time.Duration) {
 	signs := z.listen()
+	closed := z.closure.tick(signs, z.isSilent)
 	z.witness.Tick(signs, z.excuses(late))
 	for zone, count := range z.witness.Pings(signs) {
 		links := z.links[zone]
@@ -101,7 +103,7 @@ func (z *ZoneWatch) tick(late time.Duration) {
 	} else if zone, silent := z.witness.Silent(); silent {
 		z.report(zone)
 	}
-	z.rush.tick(z.fleet.joined(), z.silent.Load() != nil)
+	z.rush.tick(z.fleet.joined(), closed || z.silent.Load() != nil)
 	if counts := (ZoneCounts{Reports: z.reports, FalseAlarms: z.witness.FalseAlarms, Earned: z.witness.Earned()}); counts != z.Counts() {
 		z.counts.Store(new(counts))
 	}
