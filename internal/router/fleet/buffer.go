@@ -114,11 +114,11 @@ func (f *Fleet) Primary(ctx context.Context, shard int, t *Ticket) (*Stream, err
 	return newStream(v.primary, v.epoch, t), nil
 }
 
-// ExpectRetry tells the seat that a failed transaction's retry will come to, or else all that it may.
+// ExpectRetry tells all the seats that a failed transaction's retry may come to. A door
+// can move a session off a lost zone before this router has given up a primary there.
 func (f *Fleet) ExpectRetry(shard int, retry *wire.Retry) {
-	v := f.shard(shard).view.Load()
-	for _, l := range v.links {
-		if l != nil && (l == v.primary || v.turn == 0) && l.conn.Speaks(wire.RetryVersion) {
+	for _, l := range f.shard(shard).view.Load().links {
+		if l != nil && l.conn.Speaks(wire.RetryVersion) {
 			l.conn.Send(wire.KindCall, wire.Call{Retry: retry})
 		}
 	}
