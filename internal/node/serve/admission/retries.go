@@ -2,13 +2,14 @@ package admission
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
 const (
 	// A retry is taken to begin within retryTime after the failure, which the node may hear of a little late.
 	retryTime, retryLead = 100 * time.Millisecond, 10 * time.Millisecond
-	// It can't be told from strangers who begin alike, so the first few all get the place.
+	// It can't be told from strangers who begin alike, so the first few to begin all get the place.
 	retryTakers = 3
 	// A retry may then wait in its router for a primary.
 	retryMemory = 2 * time.Second
@@ -22,7 +23,19 @@ type retries []retry
 type retry struct {
 	opening      uint64
 	born, failed time.Time
-	takers       int
+	// takers has the births of the oldest that have had the place, in order. Routers send what they have held in any order.
+	takers []time.Time
+}
+
+// take reports whether a stream that begins alike gets the place.
+func (r *retry) take(born time.Time) bool {
+	if after := born.Sub(r.failed); after < -retryLead || after > retryTime {
+		return false
+	}
+	older := sort.Search(len(r.takers), func(i int) bool { return r.takers[i].After(born) })
+	r.takers = slices.Insert(r.takers, older, born)
+	r.takers = r.takers[:min(len(r.takers), retryTakers)]
+	return older < retryTakers
 }
 
 func (r *retries) expect(now time.Time, opening uint64, waited time.Duration) {
@@ -43,13 +56,10 @@ func (r *retries) birth(now time.Time, st *stream) time.Time {
 	if r.forget(now); !st.MayWrite {
 		return born
 	}
-	i := slices.IndexFunc(*r, func(one retry) bool {
-		after := born.Sub(one.failed)
-		return one.opening == st.Opening && one.takers < retryTakers && -retryLead <= after && after <= retryTime
-	})
-	if i < 0 {
-		return born
+	for i := range *r {
+		if one := &(*r)[i]; one.opening == st.Opening && one.take(born) {
+			return one.born
+		}
 	}
-	(*r)[i].takers++
-	return (*r)[i].born
+	return born
 }

@@ -27,3 +27,20 @@ func TestAnExpectedRetryGoesBeforeTheBacklog(t *testing.T) {
 	w.runUntil(time.Minute)
 	require.Equal(t, []string{"retry", "retry", "retry", "began too early", "backlog", "one too many"}, order)
 }
+
+func TestAHeldRetryKeepsItsPlaceThoughYoungerStrangersComeFirst(t *testing.T) {
+	var r retries
+	failed := time.Unix(1000, 0)
+	r.expect(failed, 7, time.Second)
+	now := failed.Add(200 * ms) // the new primary serves
+	getsPlace := func(began time.Duration) bool {
+		st := &stream{Ticket: Ticket{Opening: 7, MayWrite: true, Waited: now.Sub(failed.Add(began))}}
+		return r.birth(now, st).Equal(failed.Add(-time.Second))
+	}
+	for _, began := range []time.Duration{60 * ms, 40 * ms, 50 * ms} {
+		require.True(t, getsPlace(began))
+	}
+	require.False(t, getsPlace(70*ms))
+	require.True(t, getsPlace(2*ms), "the retry")
+	require.False(t, getsPlace(55*ms), "three began before it")
+}
