@@ -103,3 +103,18 @@ func testDDLInCode(t *testing.T, s servers) {
 	w.cluster.must("TABLE rival_0 UNION ALL TABLE rival_1 UNION ALL TABLE rival_2")
 	sameOnEachShard(t, w, "coded")
 }
+
+func testReadOnlyCodeThatCouldWrite(t *testing.T, s servers) {
+	if s.Shards() == 1 {
+		t.Skip("one shard repeats nothing")
+	}
+	w := s.twins(t, "untaken")
+	w.must("CREATE SCHEMA untaken; CREATE TABLE prices (k int PRIMARY KEY)")
+	w.cluster.must("SELECT zoneproof.reference_table('prices')")
+	for _, branch := range []string{"UPDATE prices SET k = 1", "CREATE INDEX ON prices (k)"} {
+		t.Run(branch, func(t *testing.T) {
+			defer w.must("ROLLBACK")
+			w.expectDifference(t, "read-only-block-fails-for-a-branch", "BEGIN READ ONLY; DO $$BEGIN IF false THEN "+branch+"; END IF; END$$", `"25006" in place of ""`)
+		})
+	}
+}
