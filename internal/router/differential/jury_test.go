@@ -22,8 +22,10 @@ import (
 type jury struct {
 	t       *testing.T
 	cluster *devtest.Cluster
-	// urls has the cluster's, and then the two others.
-	urls [3]string
+	// stockURLs are those of the two others.
+	stockURLs [2]string
+	// fenceKeys has a key of each shard.
+	fenceKeys []string
 }
 
 func newJury(t *testing.T) *jury {
@@ -31,23 +33,34 @@ func newJury(t *testing.T) *jury {
 	superuser := connect(t, s.stockURL)
 	superuser.must("CREATE ROLE app LOGIN CREATEROLE; ALTER DATABASE app OWNER TO app")
 	superuser.must("CREATE DATABASE other OWNER app TEMPLATE app")
-	// A script's sessions take turns, so one that waits for another would wait for ever.
-	with := func(base, options string) string {
-		return base + "&options=" + strings.NewReplacer(" ", "%20", "=", "%3D").Replace("-c search_path=drawn,public -c TimeZone=Europe/Berlin "+options)
-	}
 	stock := strings.Replace(s.stockURL, "postgres@", "app@", 1)
-	j := &jury{t, cluster, [3]string{
-		with(s.URL(0), "-c lock_timeout=100 -c zoneproof.idle_lock_timeout=0"), with(stock, "-c lock_timeout=20"),
-		with(strings.Replace(stock, "/app?", "/other?", 1), "-c lock_timeout=20 -c enable_hashjoin=off -c enable_hashagg=off -c enable_seqscan=off"),
-	}}
-	for i, url := range j.urls {
+	j := &jury{t: t, cluster: cluster, stockURLs: [2]string{stock, strings.Replace(stock, "/app?", "/other?", 1)}}
+	for i, url := range j.urls(0, script{}) {
 		c := connect(t, url)
 		if i < 2 { // the stock databases share their roles
 			c.must("CREATE ROLE clerk; CREATE ROLE guest; GRANT clerk, guest TO app")
 		}
 		c.must("SET search_path = public; SET lock_timeout = 0; " + scriptsSQL)
 	}
+	j.makeFences()
+	j.delayReplicas()
 	return j
+}
+
+// urls has the cluster's for a session, and then the two others.
+// A script's sessions take turns, so one that waits for another would wait for ever.
+func (j *jury) urls(session int, s script) [3]string {
+	with := func(base, options string) string {
+		return base + "&options=" + strings.NewReplacer(" ", "%20", "=", "%3D").Replace("-c search_path=drawn,public -c TimeZone=Europe/Berlin "+options)
+	}
+	own := "-c lock_timeout=100 -c zoneproof.idle_lock_timeout=0"
+	if s.OnReplicas {
+		own += " -c zoneproof.read_from=replica"
+	}
+	return [3]string{
+		with(j.cluster.URL(session%*routers), own), with(j.stockURLs[0], "-c lock_timeout=20"),
+		with(j.stockURLs[1], "-c lock_timeout=20 -c enable_hashjoin=off -c enable_hashagg=off -c enable_seqscan=off"),
+	}
 }
 
 // The outcomes of a step.
@@ -62,8 +75,11 @@ const (
 	wrong      = "wrong"
 )
 
-// tableInUse is PostgreSQL's error for DDL under an open cursor, which a spooled one doesn't raise.
-const tableInUse = "55006"
+const (
+	// tableInUse is PostgreSQL's error for DDL under an open cursor, which a spooled one doesn't raise.
+	tableInUse  = "55006"
+	lockTimeout = "55P03"
+)
 
 // verdict has the outcomes of a script's steps, up to one that was wrong or left the rows open.
 type verdict struct {
@@ -80,13 +96,15 @@ type sitting struct {
 	*jury
 	verdict
 	// panels has one more than the script, which looks at the tables.
-	panels [sessions + 1]panel
+	panels     [sessions + 1]panel
+	listeners  [3]*hearing
+	onReplicas bool
 }
 
 func (j *jury) hear(s script) verdict {
-	h := &sitting{jury: j}
+	h := &sitting{jury: j, onReplicas: s.OnReplicas}
 	for i := range h.panels {
-		for k, url := range j.urls {
+		for k, url := range j.urls(i, s) {
 			conn, err := pgconn.Connect(j.t.Context(), url)
 			require.NoError(j.t, err)
 			defer func() { _ = conn.Close(context.Background()) }()
@@ -94,6 +112,7 @@ func (j *jury) hear(s script) verdict {
 		}
 	}
 	h.define(s)
+	defer h.listen()()
 	defer func() {
 		for _, p := range h.panels { // or the next script would wait for the servers to notice
 			p.send(step{SQL: []string{"ROLLBACK"}})
@@ -101,6 +120,7 @@ func (j *jury) hear(s script) verdict {
 	}()
 	for _, st := range s.Steps {
 		outcome := h.take(st)
+		h.gatherToken(h.panels[st.Session])
 		if outcome == same && !st.onlyReads() && h.panels[st.Session].idle() {
 			if rows := h.compare(h.panels[sessions], step{SQL: []string{"TABLE p", "TABLE q", "TABLE r", "TABLE log"}}); rows == wrong || rows == unsettled {
 				outcome = rows
@@ -134,7 +154,12 @@ func (h *sitting) take(st step) string {
 			return wrong
 		}
 	}
+	if outcome := h.giveToken(p); outcome != same {
+		return outcome
+	}
 	switch {
+	case st.Rule == "heard":
+		return h.compareNotifications()
 	case (st.places() || st.Race != nil) && !p.idle():
 		return skipped
 	case st.places():
@@ -154,20 +179,22 @@ func (h *sitting) judge(p panel, st step, got answer) string {
 		for _, c := range p[1:] {
 			c.send(step{SQL: []string{"SELECT 1 / 0"}})
 		}
-		if got.Code == "40001" || p[0].conn.TxStatus() == 'I' {
+		if got.Code == "40001" || p[0].conn.TxStatus() != p[1].conn.TxStatus() {
 			p.send(step{SQL: []string{"ROLLBACK"}})
 		}
 		return outcome
 	}
 	want := p[1].send(st)
 	switch {
-	case !want.equals(p[2].send(st)), want.Code == "0A000", want.Code == tableInUse && got.err == nil:
+	case !want.equals(p[2].send(st)), want.Code == "0A000", want.Code == tableInUse && got.err == nil, want.blamesOldPlan():
 		if p[0].conn.TxStatus() != p[1].conn.TxStatus() || p[0].conn.TxStatus() != p[2].conn.TxStatus() {
 			p.send(step{SQL: []string{"ROLLBACK"}})
 		}
 		return unsettled
+	case want.Code == lockTimeout && got.err != nil: // which would have come after the lock
+		return invalid
 	case !want.equals(got) || p[0].conn.TxStatus() != p[1].conn.TxStatus():
-		h.complaint = fmt.Sprintf("%q\nwant %+v\ngot  %+v", st.SQL, want, got)
+		h.complaint = fmt.Sprintf("%q\nwant %+v %v\ngot  %+v %v", st.SQL, want, want.err, got, got.err)
 		return wrong
 	case want.err != nil:
 		return invalid
@@ -180,7 +207,7 @@ func declined(got answer) string {
 	switch got.Code {
 	case "0A000":
 		return refused
-	case "40001", "55P03":
+	case "40001", lockTimeout:
 		return notApplied
 	}
 	return ""
@@ -252,10 +279,15 @@ func (c client) send(st step) answer { return c.answerTo(st.messages(), st.order
 // equals allows either of two errors that rows and their locks can raise, since the order in which those are met is open.
 func (a answer) equals(b answer) bool {
 	byRow := func(code string) bool {
-		return slices.ContainsFunc([]string{"21", "22", "23", "42501", "44", "55P03", "P0"}, func(class string) bool { return strings.HasPrefix(code, class) })
+		return slices.ContainsFunc([]string{"21", "22", "23", "42501", "44", lockTimeout, "P0"}, func(class string) bool { return strings.HasPrefix(code, class) })
 	}
 	a.err, b.err = nil, nil
 	return byRow(a.Code) && byRow(b.Code) || assert.ObjectsAreEqual(a, b)
+}
+
+// blamesOldPlan is true of PL/pgSQL's error after a column's type has changed. A backend that had not run the function gives none.
+func (a answer) blamesOldPlan() bool {
+	return a.err != nil && strings.Contains(a.err.Message, "does not match that when preparing the plan")
 }
 
 // shrink leaves out steps for as long as what is left goes wrong.

@@ -42,6 +42,8 @@ type script struct {
 	// Rows has each table's, as lists of literals.
 	Rows  map[string][]string
 	Steps []step
+	// OnReplicas has the sessions read replicas, with a token for all that any of them has committed.
+	OnReplicas bool `json:",omitempty"`
 }
 
 // step is what one session sends before it waits for the answer.
@@ -90,7 +92,7 @@ func drawScript(random *rand.Rand) script {
 	}
 	expand := func(text string) string { return generator{random, rules, map[string]string{}}.expand(text, 0) }
 
-	s := script{Rows: map[string][]string{}}
+	s := script{Rows: map[string][]string{}, OnReplicas: random.IntN(3) == 0}
 	for _, table := range scriptRules["any_table"] {
 		s.Tables = append(s.Tables, strings.ReplaceAll(expand("<create>"), "TABLE_", table))
 		for k := range firstRows {
@@ -164,11 +166,14 @@ func (st step) ordered() bool { return len(st.SQL) == 1 && request{sql: st.SQL[0
 func (st step) places() bool { return strings.Contains(st.SQL[0], "zoneproof.") }
 
 // onlyReads says that its answer can make no difference to a later one.
-func (st step) onlyReads() bool { return st.Rule == "query" }
+func (st step) onlyReads() bool { return st.Rule == "query" || st.Rule == "heard" }
 
 func (s script) String() string {
 	var text strings.Builder
 	fmt.Fprintln(&text, strings.Join(s.Tables, ";\n"))
+	if s.OnReplicas {
+		fmt.Fprintln(&text, "on replicas")
+	}
 	for _, st := range s.Steps {
 		fmt.Fprintf(&text, "%d %q", st.Session, st.SQL)
 		if st.Extended {

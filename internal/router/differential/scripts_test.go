@@ -26,10 +26,14 @@ const corpus = "testdata/corpus"
 func TestGeneratedScripts(t *testing.T) {
 	t.Parallel()
 	j, total := newJury(t), tally{counts: map[string]map[string]int{}}
+	onReplicas := map[string]int{}
 	for n := range uint64(*scripts) {
 		s := drawScript(rand.New(rand.NewPCG(*seed+n, 0)))
 		v := j.hear(s)
 		for i, outcome := range v.outcomes {
+			if s.OnReplicas {
+				onReplicas[outcome]++
+			}
 			if total.add(s.Steps[i].Rule, outcome); *refusals && outcome == refused {
 				t.Log(s.Steps[i].SQL)
 			}
@@ -48,6 +52,7 @@ func TestGeneratedScripts(t *testing.T) {
 	for _, rule := range slices.Sorted(maps.Keys(total.counts)) {
 		t.Logf("%-9s %v", rule, total.counts[rule])
 	}
+	t.Logf("of the total, in scripts on replicas: %v", onReplicas)
 	for _, rule := range scriptRules["step"] {
 		assert.NotZero(t, total.counts[strings.Trim(rule, "<>")][same], "no %s was compared", rule)
 	}

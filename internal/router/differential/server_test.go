@@ -27,7 +27,10 @@ type servers struct {
 	stockURL string
 }
 
-var icuLocale = flag.String("icu", "", "give the databases this locale of ICU's, such as en-US")
+var (
+	icuLocale = flag.String("icu", "", "give the databases this locale of ICU's, such as en-US")
+	routers   = flag.Int("routers", 1, "how many routers a script's sessions are spread over")
+)
 
 func startServers(t testing.TB, shards int) servers { return startCollated(t, shards, *icuLocale) }
 
@@ -38,7 +41,7 @@ func startCollated(t testing.TB, shards int, icu string) servers {
 
 // ownServers is for a test that applies faults.
 func ownServers(t testing.TB, shards int, icu string) (servers, *devtest.Cluster) {
-	options, locale := dev.Options{Shards: shards, Routers: 1, Direct: true}, "builtin BUILTIN_LOCALE 'C.UTF-8'"
+	options, locale := dev.Options{Shards: shards, Routers: *routers, Direct: true}, "builtin BUILTIN_LOCALE 'C.UTF-8'"
 	if icu != "" {
 		locale = "icu ICU_LOCALE '" + icu + "'"
 		require.NoError(t, options.Collation.UnmarshalText([]byte(collation.ICU+":"+icu)))

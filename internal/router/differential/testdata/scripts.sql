@@ -16,5 +16,12 @@ BEGIN
 	NEW.note = concat_ws(' ', current_user, current_setting('app.tenant', true), NEW.x);
 	RETURN NEW;
 END $$;
+CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+	PERFORM pg_notify('news', concat_ws(' ', TG_TABLE_NAME, TG_OP, OLD.k, NEW.k, NEW.j, NEW.x, current_user));
+	RETURN NULL;
+END $$;
+CREATE TABLE fences (k int);
+INSERT INTO fences SELECT generate_series(1, 30);
 CREATE FUNCTION pass_over() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 CREATE FUNCTION object() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;
