@@ -122,15 +122,23 @@ func (j *jury) hear(s script) verdict {
 		outcome := h.take(st)
 		h.gatherToken(h.panels[st.Session])
 		if outcome == same && !st.onlyReads() && h.panels[st.Session].idle() {
-			if rows := h.compare(h.panels[sessions], step{SQL: []string{"TABLE p", "TABLE q", "TABLE r", "TABLE log"}}); rows == wrong || rows == unsettled {
-				outcome = rows
-			}
+			outcome = h.compareTables()
 		}
 		if h.outcomes = append(h.outcomes, outcome); outcome == wrong || outcome == unsettled && !st.onlyReads() {
 			break
 		}
 	}
 	return h.verdict
+}
+
+// compareTables sends each query by itself, since a batch reads no replica.
+func (h *sitting) compareTables() string {
+	for _, table := range []string{"p", "q", "r", "log"} {
+		if rows := h.compare(h.panels[sessions], step{SQL: []string{"TABLE " + table}}); rows == wrong || rows == unsettled {
+			return rows
+		}
+	}
+	return same
 }
 
 func (h *sitting) define(s script) {
