@@ -49,3 +49,6 @@ func (h *sitting) hasSnapshot(stock client) bool {
 	const holds = "SELECT FROM pg_stat_activity WHERE pid = %d AND backend_xmin IS NOT NULL"
 	return stock.must("SHOW transaction_isolation")[0][0] == "repeatable read" && len(h.panels[sessions][1].must(fmt.Sprintf(holds, stock.conn.PID()))) > 0
 }
+
+// mayMissLock allows for a replica that has yet to replay the lock of DDL which has not committed.
+func (h *sitting) mayMissLock(stock answer) bool { return h.onReplicas && stock.Code == lockTimeout }

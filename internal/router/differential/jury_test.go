@@ -134,7 +134,7 @@ func (j *jury) hear(s script) verdict {
 // compareTables sends each query by itself, since a batch reads no replica.
 func (h *sitting) compareTables() string {
 	for _, table := range []string{"p", "q", "r", "log"} {
-		if rows := h.compare(h.panels[sessions], step{SQL: []string{"TABLE " + table}}); rows == wrong || rows == unsettled {
+		if rows := h.compare(h.panels[sessions], step{Rule: "query", SQL: []string{"TABLE " + table}}); rows == wrong || rows == unsettled {
 			return rows
 		}
 	}
@@ -187,7 +187,7 @@ func (h *sitting) judge(p panel, st step, got answer) string {
 		for _, c := range p[1:] {
 			c.send(step{SQL: []string{"SELECT 1 / 0"}})
 		}
-		if got.Code == "40001" || p[0].conn.TxStatus() != p[1].conn.TxStatus() {
+		if p.realign(); got.Code == "40001" {
 			p.send(step{SQL: []string{"ROLLBACK"}})
 		}
 		return outcome
@@ -195,8 +195,11 @@ func (h *sitting) judge(p panel, st step, got answer) string {
 	want := p[1].send(st)
 	switch {
 	case !want.equals(p[2].send(st)), want.Code == "0A000", want.Code == tableInUse && got.err == nil, want.blamesOldPlan():
-		if p[0].conn.TxStatus() != p[1].conn.TxStatus() || p[0].conn.TxStatus() != p[2].conn.TxStatus() {
-			p.send(step{SQL: []string{"ROLLBACK"}})
+		p.realign()
+		return unsettled
+	case h.mayMissLock(want) && got.err == nil:
+		if p.realign(); st.onlyReads() {
+			return skipped
 		}
 		return unsettled
 	case want.Code == lockTimeout && got.err != nil: // which would have come after the lock
@@ -235,7 +238,7 @@ func (h *sitting) race(writer, reader panel, st step) string {
 	outcome := h.judge(writer, st, wrote)
 	after := [2]answer{reader[1].send(query), reader[2].send(query)}
 	if outcome == wrong || outcome == unsettled || declined(read) != "" || !before[0].equals(before[1]) || !after[0].equals(after[1]) ||
-		read.equals(before[0]) || read.equals(after[0]) {
+		h.mayMissLock(before[0]) || read.equals(before[0]) || read.equals(after[0]) {
 		return outcome
 	}
 	h.complaint = fmt.Sprintf("%q\nwant %+v\nor   %+v\ngot  %+v", query.SQL, before[0], after[0], read)
@@ -275,6 +278,13 @@ func (h *sitting) overlap(r *race, held, other func()) {
 }
 
 func (p panel) idle() bool { return p[0].conn.TxStatus() == 'I' }
+
+// realign ends the sessions' blocks, unless they stand alike.
+func (p panel) realign() {
+	if p[0].conn.TxStatus() != p[1].conn.TxStatus() || p[0].conn.TxStatus() != p[2].conn.TxStatus() {
+		p.send(step{SQL: []string{"ROLLBACK"}})
+	}
+}
 
 func (p panel) send(st step) {
 	for _, c := range p {
