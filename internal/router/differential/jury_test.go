@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -131,10 +132,14 @@ func (j *jury) hear(s script) verdict {
 	return h.verdict
 }
 
-// compareTables sends each query by itself, since a batch reads no replica.
 func (h *sitting) compareTables() string {
-	for _, table := range []string{"p", "q", "r", "log"} {
-		if rows := h.compare(h.panels[sessions], step{Rule: "query", SQL: []string{"TABLE " + table}}); rows == wrong || rows == unsettled {
+	queries := []string{"TABLE p", "TABLE q", "TABLE r", "TABLE log"}
+	together := len(queries)
+	if h.onReplicas { // which no batch reads
+		together = 1
+	}
+	for batch := range slices.Chunk(queries, together) {
+		if rows := h.compare(h.panels[sessions], step{Rule: "query", SQL: batch}); rows == wrong || rows == unsettled {
 			return rows
 		}
 	}
@@ -192,9 +197,9 @@ func (h *sitting) judge(p panel, st step, got answer) string {
 		}
 		return outcome
 	}
-	want := p[1].send(st)
-	switch {
-	case !want.equals(p[2].send(st)), want.Code == "0A000", want.Code == tableInUse && got.err == nil, want.blamesOldPlan():
+	both := p.askStock(st)
+	switch want := both[0]; {
+	case !want.equals(both[1]), want.Code == "0A000", want.Code == tableInUse && got.err == nil, want.blamesOldPlan():
 		p.realign()
 		return unsettled
 	case h.mayMissLock(want) && got.err == nil:
@@ -234,9 +239,9 @@ func (h *sitting) race(writer, reader panel, st step) string {
 	}
 	h.overlap(st.Race, held, other)
 
-	before := [2]answer{reader[1].send(query), reader[2].send(query)}
+	before := reader.askStock(query)
 	outcome := h.judge(writer, st, wrote)
-	after := [2]answer{reader[1].send(query), reader[2].send(query)}
+	after := reader.askStock(query)
 	if outcome == wrong || outcome == unsettled || declined(read) != "" || !before[0].equals(before[1]) || !after[0].equals(after[1]) ||
 		h.mayMissLock(before[0]) || read.equals(before[0]) || read.equals(after[0]) {
 		return outcome
@@ -284,6 +289,14 @@ func (p panel) realign() {
 	if p[0].conn.TxStatus() != p[1].conn.TxStatus() || p[0].conn.TxStatus() != p[2].conn.TxStatus() {
 		p.send(step{SQL: []string{"ROLLBACK"}})
 	}
+}
+
+func (p panel) askStock(st step) (both [2]answer) {
+	var second sync.WaitGroup
+	second.Go(func() { both[1] = p[2].send(st) })
+	both[0] = p[1].send(st)
+	second.Wait()
+	return both
 }
 
 func (p panel) send(st step) {

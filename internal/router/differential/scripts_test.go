@@ -38,6 +38,7 @@ func TestGeneratedScripts(t *testing.T) {
 				t.Log(s.Steps[i].SQL)
 			}
 		}
+		t.Logf("after seed %d, %v", *seed+n, total.counts["total"])
 		if v.complaint == "" {
 			continue
 		}
