@@ -81,6 +81,8 @@ type session struct {
 	changedDDL  bool
 	// portals has the flags of those that need guards when they are executed.
 	portals map[string]wire.StepFlags
+	// spentPortal says that the unnamed portal is that of a Query which may have used tables.
+	spentPortal bool
 }
 
 var hashSeed = maphash.MakeSeed()

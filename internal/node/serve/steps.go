@@ -26,6 +26,7 @@ func (j queuing) queueSteps() (checkable bool) {
 		if !j.ok() { // what ran apart has failed
 			return false
 		}
+		j.closeSpentPortal(step)
 		j.giveContextOf(step)
 		switch step.Op {
 		case wire.Query:
@@ -58,6 +59,18 @@ func (j queuing) queueSteps() (checkable bool) {
 		j.queueExtraChecks()
 	}
 	return checkable
+}
+
+// closeSpentPortal drops what a Query has left, which PostgreSQL's own would not, and which keeps DDL off its tables.
+// That waits for a step with a named portal, since any other statement replaces it at no cost.
+func (j queuing) closeSpentPortal(step *wire.Step) {
+	switch {
+	case step.Portal != "" && j.spentPortal:
+		j.backend.ClosePortal(quietPart, "")
+		j.spentPortal = false
+	case step.Portal == "" && (step.Op == wire.Query || step.Op == wire.Bind):
+		j.spentPortal = step.Op == wire.Query && step.Flags&wire.NoSnapshot == 0
+	}
 }
 
 func (j queuing) queueQuery(step *wire.Step) {
