@@ -88,6 +88,19 @@ func TestASnapshotFromBeforeTheBlockNamedItsShard(t *testing.T) {
 		}
 	}
 
+	// The backends that hold the snapshots are older than a name that the opener makes.
+	const unknown = "SELECT current_setting('app.fresh', true) IS NULL FROM dials WHERE k = "
+	for _, key := range []string{keys.Replace("KA"), keys.Replace("KB")} {
+		for _, then := range []string{"RELEASE s", "ROLLBACK TO s", "ROLLBACK TO s; RELEASE s; SET TRANSACTION READ ONLY"} {
+			first := connect(t, s.URL(0))
+			first.must(begin + "SAVEPOINT s; SELECT set_config('app.fresh', '1', true)")
+			first.must(then)
+			assert.Equal(t, "f", first.must(unknown + key)[0][0], then)
+			first.must("COMMIT")
+			assert.Equal(t, "t", writer.must(unknown + key)[0][0], "another session after %s", then)
+		}
+	}
+
 	home, err := devtest.ConnectBeneath(t.Context(), s.Primary(0))
 	require.NoError(t, err)
 	defer func() { _ = home.Close(t.Context()) }()

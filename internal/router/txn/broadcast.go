@@ -109,4 +109,11 @@ func (co *Coordinator) owe(step wire.Step, limit int) error {
 }
 
 // Owe runs a step that can't fail on each present part, before that part's next statement.
-func (co *Coordinator) Owe(step wire.Step) error { return co.owe(step, maxOwed) }
+func (co *Coordinator) Owe(step wire.Step) error {
+	if step.Flags&wire.Defines != 0 { // a spare has opened without that name too, and its node must know of it
+		for _, p := range co.Tx.early.spares {
+			p.owed = append(p.owed, step)
+		}
+	}
+	return co.owe(step, maxOwed)
+}

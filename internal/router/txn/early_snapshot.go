@@ -93,7 +93,7 @@ func (tx *transaction) adoptSpare(shard int) *part {
 	p := tx.early.spares[i]
 	tx.early.spares, tx.parts = slices.Delete(tx.early.spares, i, i+1), append(tx.parts, p)
 	if tx.lastingModes().ReadOnly == "on" {
-		p.owed = []wire.Step{wire.QuietStep(modesPrefix + " READ ONLY")}
+		p.owed = append(p.owed, wire.QuietStep(modesPrefix+" READ ONLY"))
 	}
 	for i, step := range tx.setup {
 		if !strings.HasPrefix(step.SQL, modesPrefix) || tx.Rescuable() && i > tx.savepoints[0].setup {
