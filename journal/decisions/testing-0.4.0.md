@@ -123,7 +123,9 @@ What held:
 | Settled reads | 30 more pairs of a write and a read, each write in a transaction that also named a key. Among them were views, partitions' triggers, casts of keys and functions that read other keys. 26 ran on one shard and 15 on two, and no read showed a commit early |
 | Overlapped pipelines | Running clocks, `current_query`, a trigger that counts in a setting, a slow statement under a timeout, and `READ ONLY` |
 | A stale wide snapshot | `shard_table`, `reference_table`, a global index, and new and existing constraints across shards each gave the right error |
+| Reads that have left the replicas, and hold no reply back | 76,602 sums and lookups beside 164 transfers, with slow links, paused replicas and failovers. 412 of 939 blocks ended on primaries, and no answer was torn. Without the test of calm, 15 of 34,643 were |
+| Refusals of numbers for objects | 20 ordinary triggers that audit or read the catalogs, and 13 definitions. None was newly refused |
 
-The proofs of causes and of expiry in a versioned bucket were only read, and no gap was found.
+Only read, with no gap found: the proofs of causes and of expiry in a versioned bucket, WAL transfers past a switch of segments, and the last changes to rewinds' code, retries' places and a rollback's check.
 
 Not tried: a real second locale for money, a versioned store other than MinIO, a second vouch after the first has repeated moves, the change stream through those vouches, and real wrong clocks.
