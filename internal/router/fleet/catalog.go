@@ -38,8 +38,10 @@ type keptCatalog struct {
 	Catalog *catalog.Catalog `json:"catalog"`
 }
 
+// catalogs follows the catalog, and keeps it on disk.
 type catalogs struct {
-	held atomic.Pointer[heldCatalog]
+	fleet *Fleet
+	held  atomic.Pointer[heldCatalog]
 	// announced is the highest version in any status, and due is when it should be held.
 	announced atomic.Uint64
 	due       atomic.Pointer[time.Time]
@@ -53,7 +55,7 @@ type catalogs struct {
 	trusted atomic.Pointer[trustedCatalog]
 	// overruns counts the fetches that have run out of time since one succeeded.
 	overruns atomic.Int32
-	// news wakes followCatalog.
+	// news wakes follow.
 	news    chan struct{}
 	fetches singleflight.Group
 	// counted is told how many shards a catalog has, before that is held.
@@ -201,9 +203,8 @@ func (c *catalogs) inTime(ctx context.Context, fetch func(context.Context) error
 	return err
 }
 
-// followCatalog fetches the first catalog, and each that a node announces.
-func (f *Fleet) followCatalog(ctx context.Context) {
-	c := &f.catalogs
+// follow fetches the first catalog, and each that a node announces.
+func (c *catalogs) follow(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; {
 		if held := c.held.Load(); !c.doubted.Load() && held.atLeast(c.announced.Load()) && uint64(held.catalog.Revision) >= c.revision.Load() {
 			failures = 0
@@ -218,29 +219,29 @@ func (f *Fleet) followCatalog(ctx context.Context) {
 		}
 		failures++
 		doubted := c.doubted.Swap(false)
-		if !f.fetchCatalog(ctx, doubted) && doubted {
+		if !c.fetchFromAny(ctx, doubted) && doubted {
 			c.doubted.Store(true)
 		}
 	}
 }
 
-// fetchCatalog reports whether its source has answered. If not, another is tried next.
-func (f *Fleet) fetchCatalog(ctx context.Context, doubted bool) bool {
-	l := f.catalogSource(doubted)
+// fetchFromAny reports whether its source has answered. If not, another is tried next.
+func (c *catalogs) fetchFromAny(ctx context.Context, doubted bool) bool {
+	l := c.source(doubted)
 	if l == nil {
 		return false
 	}
-	return f.catalogs.inTime(ctx, func(ctx context.Context) error {
-		return f.catalogs.fetch(0, func(call wire.Call) (wire.Answer, error) { return l.call(ctx, call, nil) })
+	return c.inTime(ctx, func(ctx context.Context) error {
+		return c.fetch(0, func(call wire.Call) (wire.Answer, error) { return l.call(ctx, call, nil) })
 	}) == nil
 }
 
-// catalogSource picks at random among the nodes that serve reads and have a newer
+// source picks at random among the nodes that serve reads and have a newer
 // catalog, or the same if that is doubted. It returns nil if there is none.
-func (f *Fleet) catalogSource(doubted bool) *nodeLink {
-	held := f.catalogs.held.Load()
+func (c *catalogs) source(doubted bool) *nodeLink {
+	held := c.held.Load()
 	var sources []*nodeLink
-	for _, s := range f.joined() {
+	for _, s := range c.fleet.joined() {
 		v := s.view.Load()
 		for zone, l := range v.links {
 			status := &v.statuses[zone]
@@ -256,13 +257,13 @@ func (f *Fleet) catalogSource(doubted bool) *nodeLink {
 	return sources[rand.IntN(len(sources))]
 }
 
-func (f *Fleet) catalogPath() string { return filepath.Join(f.config.DataDir, catalogFile) }
+func (c *catalogs) path() string { return filepath.Join(c.fleet.config.DataDir, catalogFile) }
 
-// loadCatalog lets a router that restarts with every shard down admit operators.
-func (f *Fleet) loadCatalog() {
+// load lets a router that restarts with every shard down admit operators.
+func (c *catalogs) load() {
 	var kept keptCatalog
-	err := disk.ReadJSON(f.catalogPath(), catalogFormat, &kept)
-	if err == nil && kept.Cluster != f.Topology().Cluster {
+	err := disk.ReadJSON(c.path(), catalogFormat, &kept)
+	if err == nil && kept.Cluster != c.fleet.Topology().Cluster {
 		err = errors.New("it is another cluster's")
 	}
 	if err == nil && kept.Catalog != nil && kept.Catalog.Revision < catalog.LeastRevision {
@@ -271,26 +272,26 @@ func (f *Fleet) loadCatalog() {
 	if err != nil {
 		kept.Catalog = nil
 		if !errors.Is(err, fs.ErrNotExist) {
-			f.config.Log.Warn("ignoring the catalog on disk", "err", err)
+			c.fleet.config.Log.Warn("ignoring the catalog on disk", "err", err)
 		}
 	}
 	if kept.Catalog != nil {
-		f.owners.grow(kept.Catalog.Shards)
+		c.fleet.owners.grow(kept.Catalog.Shards)
 	}
-	f.catalogs.counted = f.owners.grow
-	f.catalogs.due.Store(new(time.Now().Add(newsWait)))
-	f.catalogs.news = make(chan struct{}, 1)
-	f.catalogs.held.Store(&heldCatalog{catalog: kept.Catalog, replaced: make(chan struct{}), fromDisk: true})
+	c.counted = c.fleet.owners.grow
+	c.due.Store(new(time.Now().Add(newsWait)))
+	c.news = make(chan struct{}, 1)
+	c.held.Store(&heldCatalog{catalog: kept.Catalog, replaced: make(chan struct{}), fromDisk: true})
 }
 
-// keepCatalog saves the newest version, where a slow disk delays no request.
-func (f *Fleet) keepCatalog(ctx context.Context) {
+// keep saves the newest version, where a slow disk delays no request.
+func (c *catalogs) keep(ctx context.Context) {
 	for {
-		held := f.catalogs.held.Load()
+		held := c.held.Load()
 		if !held.fromDisk {
-			kept := keptCatalog{Format: catalogFormat, Cluster: f.Topology().Cluster, Catalog: held.catalog}
-			if err := disk.WriteJSON(f.catalogPath(), kept); err != nil {
-				f.config.Log.Warn("cannot keep the catalog", "err", err)
+			kept := keptCatalog{Format: catalogFormat, Cluster: c.fleet.Topology().Cluster, Catalog: held.catalog}
+			if err := disk.WriteJSON(c.path(), kept); err != nil {
+				c.fleet.config.Log.Warn("cannot keep the catalog", "err", err)
 			}
 			chans.Sleep(ctx, time.Duration(len(held.catalog.Relations))*savePause)
 		}

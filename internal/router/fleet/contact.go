@@ -28,7 +28,9 @@ const (
 // ErrCutOff says that the router has heard from no other zone for 500 ms.
 var ErrCutOff = errors.New("this router is cut off from the other zones")
 
+// contact finds out whether the router is cut off.
 type contact struct {
+	fleet *Fleet
 	// heard says which zones have sent something since the last check, and hears names those that had at that check.
 	heard [topology.Zones]atomic.Bool
 	hears atomic.Pointer[[topology.Zones]string]
@@ -44,7 +46,8 @@ type spell struct {
 	since time.Time
 }
 
-func (c *contact) init() {
+func (c *contact) init(f *Fleet) {
+	c.fleet = f
 	c.hears.Store(new([topology.Zones]string))
 	c.begin()
 	c.spell.Load().end(ErrCutOff)
@@ -99,29 +102,29 @@ func (p probes) answered() *link.Conn {
 	return nil
 }
 
-func (f *Fleet) watchContact(ctx context.Context) {
+func (c *contact) watch(ctx context.Context) {
 	pinged, quiet := probes{}, 0
 	var strain pulse.Strain
 	for slept := time.Now(); chans.Sleep(ctx, contactInterval); slept = time.Now() {
 		if strain.Excuses(time.Since(slept)-contactInterval) && quiet > 0 {
 			continue
 		}
-		busy, answered := f.contact.check(f.Topology().Zones), pinged.answered()
+		busy, answered := c.check(c.fleet.Topology().Zones), pinged.answered()
 		if answered != nil || (busy && quiet >= widenChecks) {
 			clear(pinged)
 		}
 		if busy || answered != nil || (quiet+1 == widenChecks && pulse.Steady()) {
 			quiet = 0
-			f.regainContact()
+			c.regain()
 		} else if quiet++; quiet == cutOffChecks {
 			clear(pinged)
-			f.loseContact()
+			c.lose()
 		}
-		f.contact.fading.Store(quiet >= widenChecks)
+		c.fading.Store(quiet >= widenChecks)
 		if answered != nil {
 			pinged[answered] = answered.Received()
 		}
-		f.addProbes(pinged, quiet)
+		c.addProbes(pinged, quiet)
 		// Pinging even when busy keeps answers on their way, so that a network
 		// that turns slow leaves a gap of no more than its new delay.
 		for conn := range pinged {
@@ -131,11 +134,11 @@ func (f *Fleet) watchContact(ctx context.Context) {
 }
 
 // addProbes picks links to each other zone, more of them the longer the silence.
-func (f *Fleet) addProbes(pinged probes, quiet int) {
+func (c *contact) addProbes(pinged probes, quiet int) {
 	perZone := fewProbes
 	switch {
 	case quiet >= allChecks:
-		perZone = len(f.joined())
+		perZone = len(c.fleet.joined())
 	case quiet >= widenChecks:
 		perZone = moreProbes
 	case len(pinged) > 0:
@@ -147,9 +150,9 @@ func (f *Fleet) addProbes(pinged probes, quiet int) {
 		}
 	}
 	for zone := range topology.Zone(topology.Zones) {
-		first, wanted := rand.IntN(len(f.joined())), perZone
-		for i := 0; zone != f.config.Zone && i < len(f.joined()) && wanted > 0; i++ {
-			if l := f.shard((first + i) % len(f.joined())).view.Load().links[zone]; l != nil {
+		first, wanted := rand.IntN(len(c.fleet.joined())), perZone
+		for i := 0; zone != c.fleet.config.Zone && i < len(c.fleet.joined()) && wanted > 0; i++ {
+			if l := c.fleet.shard((first + i) % len(c.fleet.joined())).view.Load().links[zone]; l != nil {
 				pinged[l.conn] = l.conn.Received()
 				wanted--
 			}
@@ -157,21 +160,21 @@ func (f *Fleet) addProbes(pinged probes, quiet int) {
 	}
 }
 
-func (f *Fleet) regainContact() {
-	if f.Contact().Err() != nil {
-		f.contact.begin()
-		f.config.Log.Info("in contact with another zone")
+func (c *contact) regain() {
+	if c.fleet.Contact().Err() != nil {
+		c.begin()
+		c.fleet.config.Log.Info("in contact with another zone")
 	}
 }
 
-// loseContact also ends the silent links. New ones come up sooner after the
+// lose also ends the silent links. New ones come up sooner after the
 // network heals than TCP would retry the old.
-func (f *Fleet) loseContact() {
-	f.config.Log.Warn("cut off from the other zones: refusing clients")
-	f.contact.spell.Load().end(ErrCutOff)
-	for _, s := range f.joined() {
+func (c *contact) lose() {
+	c.fleet.config.Log.Warn("cut off from the other zones: refusing clients")
+	c.spell.Load().end(ErrCutOff)
+	for _, s := range c.fleet.joined() {
 		for _, l := range s.view.Load().links {
-			if l != nil && l.zone != f.config.Zone {
+			if l != nil && l.zone != c.fleet.config.Zone {
 				l.conn.Fail(ErrCutOff)
 			}
 		}
