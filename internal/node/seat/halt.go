@@ -34,14 +34,21 @@ func (s *Seat) heirOf(successor election.Seat) heir {
 	}
 }
 
+// halter watches the WAL of one handover.
+type halter struct {
+	seat      *Seat
+	primary   *primary
+	successor heir
+}
+
 // halt leaves PostgreSQL frozen, if it reports that the successor has all of its WAL, or all that is worth waiting for.
 // Await says when that is worth a look.
-func (s *Seat) halt(ctx context.Context, p *primary, successor heir, await func(context.Context, *primary, heir) bool) bool {
+func (h halter) halt(ctx context.Context, await func(context.Context) bool) bool {
 	// The WAL writer flushes, and so has the walsenders send, within 200 ms.
 	const looks, pause = 12, 25 * time.Millisecond
-	for look := 1; await(ctx, p, successor); look++ {
-		thaw := p.server.Freeze()
-		if look == looks || !s.hasUnsentWAL(p, successor()) {
+	for look := 1; await(ctx); look++ {
+		thaw := h.primary.server.Freeze()
+		if look == looks || !h.hasUnsentWAL(h.successor()) {
 			return true
 		}
 		thaw()
@@ -51,18 +58,18 @@ func (s *Seat) halt(ctx context.Context, p *primary, successor heir, await func(
 }
 
 // hasUnsentWAL reads the log's files, since a starved walsender may be far behind them.
-func (s *Seat) hasUnsentWAL(p *primary, peer election.Seat) bool {
-	f := p.feeds[peer].Load()
+func (h halter) hasUnsentWAL(peer election.Seat) bool {
+	f := h.primary.feeds[peer].Load()
 	if f == nil {
 		return false
 	}
-	unsent, err := wal.Dir(s.postgres.Data.WALDir()).GoesOn(wal.Position{Epoch: p.epoch, LSN: wal.LSN(f.flushed.Load())})
+	unsent, err := wal.Dir(h.seat.postgres.Data.WALDir()).GoesOn(wal.Position{Epoch: h.primary.epoch, LSN: wal.LSN(f.flushed.Load())})
 	return unsent && err == nil // waiting mends no disk
 }
 
 // awaitSuccessor reports whether it came to hold all of this seat's WAL before ctx ended.
-func (s *Seat) awaitSuccessor(ctx context.Context, p *primary, successor heir) bool {
-	for !s.hasAllWAL(p, successor()) {
+func (h halter) awaitSuccessor(ctx context.Context) bool {
+	for !h.seat.hasAllWAL(h.primary, h.successor()) {
 		if !chans.Sleep(ctx, time.Millisecond) {
 			return false
 		}
@@ -72,11 +79,11 @@ func (s *Seat) awaitSuccessor(ctx context.Context, p *primary, successor heir) b
 
 // awaitWhileStill is awaitSuccessor, but gives up if the WAL keeps growing beyond the allowance. A
 // successor that is only far or busy gains nothing by a shutdown, whose records it would need too.
-func (s *Seat) awaitWhileStill(ctx context.Context, p *primary, successor heir) bool {
+func (h halter) awaitWhileStill(ctx context.Context) bool {
 	began := time.Now()
-	for end := s.Report().Position; !s.hasAllWAL(p, successor()); {
+	for end := h.seat.Report().Position; !h.seat.hasAllWAL(h.primary, h.successor()); {
 		last := end
-		if end = s.Report().Position; end != last && time.Since(began) > allowance || !chans.Sleep(ctx, time.Millisecond) {
+		if end = h.seat.Report().Position; end != last && time.Since(began) > allowance || !chans.Sleep(ctx, time.Millisecond) {
 			return false
 		}
 	}

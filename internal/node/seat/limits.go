@@ -23,9 +23,17 @@ const lateTicks = 2
 
 var errNewLimits = errors.New("PostgreSQL must restart with other limits, to match the shard's seats")
 
-// wantedLimits are those that the shard's next primary should have. They stay as they
+// limiter brings a seat's limits in line with the shard's.
+type limiter struct {
+	seat *Seat
+	// lastRefit is tend's during a Follow task.
+	lastRefit refit
+}
+
+// wanted are the limits that the shard's next primary should have. They stay as they
 // are until both peers are known to be of a release that follows a change.
-func (s *Seat) wantedLimits() datadir.Limits {
+func (l *limiter) wanted() datadir.Limits {
+	s := l.seat
 	wanted, agreed := s.postgres.ConfiguredLimits(), true
 	s.mu.Lock()
 	for _, seat := range s.self.Peers() {
@@ -39,8 +47,9 @@ func (s *Seat) wantedLimits() datadir.Limits {
 	return wanted
 }
 
-// startingLimits gives peers that have not been heard a moment, which may spare a restart.
-func (s *Seat) startingLimits(ctx context.Context) datadir.Limits {
+// starting is wanted, but gives peers that have not been heard a moment, which may spare a restart.
+func (l *limiter) starting(ctx context.Context) datadir.Limits {
+	s := l.seat
 	const patience, poll = 300 * time.Millisecond, 5 * time.Millisecond
 	unheard := func(peer election.Seat) bool {
 		s.mu.Lock()
@@ -53,11 +62,12 @@ func (s *Seat) startingLimits(ctx context.Context) datadir.Limits {
 			chans.Sleep(ctx, poll)
 		}
 	}
-	return s.wantedLimits()
+	return l.wanted()
 }
 
-// offerLimits is told the limits of a PostgreSQL that has started.
-func (s *Seat) offerLimits(running datadir.Limits) {
+// offer is told the limits of a PostgreSQL that has started.
+func (l *limiter) offer(running datadir.Limits) {
+	s := l.seat
 	if configured := s.postgres.ConfiguredLimits(); running.Covers(configured) {
 		s.change(func() { s.conditions.own.Limits = configured })
 	}
@@ -71,16 +81,18 @@ type refit struct {
 
 // dueRefit says whether a standby should restart. It tries each once: a restart may
 // replay the higher limits of an earlier epoch, and so end where it began.
-func (s *Seat) dueRefit(epoch wal.Epoch, running *runner.Run) (_ refit, due bool) {
+func (l *limiter) dueRefit(epoch wal.Epoch, running *runner.Run) (_ refit, due bool) {
+	s := l.seat
 	required, err := s.postgres.Data.RequiredLimits()
-	next := refit{epoch, s.wantedLimits().Max(required)}
-	return next, err == nil && next.limits != running.Limits() && next != s.lastRefit
+	next := refit{epoch, l.wanted().Max(required)}
+	return next, err == nil && next.limits != running.Limits() && next != l.lastRefit
 }
 
-// mayLowerLimits says whether a winner should take the time to restart. It doesn't
+// mayLower says whether a winner should take the time to restart. It doesn't
 // when a seat is missing, since clients have then waited already.
-func (s *Seat) mayLowerLimits() bool {
-	if wanted := s.wantedLimits(); wanted == (datadir.Limits{}) || wanted.Covers(s.runner.Current().Limits()) {
+func (l *limiter) mayLower() bool {
+	s := l.seat
+	if wanted := l.wanted(); wanted == (datadir.Limits{}) || wanted.Covers(s.runner.Current().Limits()) {
 		return false
 	}
 	s.mu.Lock()
@@ -94,8 +106,9 @@ func (s *Seat) mayLowerLimits() bool {
 }
 
 // promoteLower is a promotion that lowers the shard's limits.
-func (s *Seat) promoteLower(ctx context.Context, epoch wal.Epoch, at wal.Position) (wal.History, error) {
-	s.log.Info("restarting PostgreSQL to lower its limits", "to", s.wantedLimits())
+func (l *limiter) promoteLower(ctx context.Context, epoch wal.Epoch, at wal.Position) (wal.History, error) {
+	s := l.seat
+	s.log.Info("restarting PostgreSQL to lower its limits", "to", l.wanted())
 	if err := errors.Join(s.runner.Current().AwaitReplay(ctx, at.LSN), s.runner.Stop(ctx)); err != nil {
 		return nil, err
 	}

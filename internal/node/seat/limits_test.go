@@ -26,7 +26,7 @@ func TestLimitsChangeOnlyOnceBothPeersAreKnownToFollow(t *testing.T) {
 	s := &Seat{postgres: instance}
 	hear := func(from election.Seat, told *condition) (connections int) {
 		s.conditions.take(&heartbeat{Message: election.Message{From: from}, Condition: told})
-		return s.wantedLimits()[0]
+		return (&limiter{seat: s}).wanted()[0]
 	}
 	require.Equal(t, 120, hear(1, &condition{}), "the other has not been heard")
 	require.Equal(t, 120, hear(2, nil), "it runs 0.1.0")

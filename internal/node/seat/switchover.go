@@ -210,13 +210,14 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 		fed()
 		resign()
 	}()
-	if handover.still && s.halt(feeding, p, successor, s.awaitWhileStill) {
+	h := halter{seat: s, primary: p, successor: successor}
+	if handover.still && h.halt(feeding, h.awaitWhileStill) {
 		resign()
 		s.runner.Kill()
 		return nil
 	}
 	go func() {
-		if chans.Sleep(feeding, allowance) && s.halt(feeding, p, successor, s.awaitSuccessor) {
+		if chans.Sleep(feeding, allowance) && h.halt(feeding, h.awaitSuccessor) {
 			s.log.Info("not waiting for the last checkpoint")
 			kill()
 			resign()

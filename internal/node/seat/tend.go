@@ -47,7 +47,7 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 			s.repairs.Progress.Note("replaying WAL", r.behind())
 			s.hold.take(ctx, task.Epoch, s.source(task))
 		}
-		next, due := s.dueRefit(task.Epoch, running)
+		next, due := s.limits.dueRefit(task.Epoch, running)
 		blocked := r.blocked.Load()
 		count(&stopped, running.Outgrown() || blocked)
 		curable := s.isCurable(task.Leader)
@@ -61,7 +61,7 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 				r.giveUp(errBlocked)
 				return
 			}
-			s.lastRefit = next
+			s.limits.lastRefit = next
 			r.giveUp(errNewLimits)
 			return
 		}
