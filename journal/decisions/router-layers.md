@@ -26,7 +26,7 @@ What needs no request, such as whether the transaction is in a block, is a plain
 Putting that behind the interface too would have doubled it, and every fake.
 
 `execute.Session` later grew to 103 methods. It is now three layers, each embedded in the next: `preparer` plans and describes, `placer` routes and checks, and `Session` runs.
-`txn.Coordinator` has 108 and is still one type, since every exchange reaches back to all of it.
+`txn.Coordinator` is [still large](simplifying.md), since every exchange reaches back to all of it.
 
 ## Cost
 
