@@ -118,7 +118,7 @@ What held:
 | Mechanism | Tried |
 |---|---|
 | A handover whose successor is lost | 48 under six writers, of which 44 turned to the third seat. In about half, that seat's link was cut meanwhile. Up to three more kills, pauses, cuts or returns followed. Each of 27,767 acknowledged writes was there once |
-| A vouch past moves | 30 histories of four splits or merges on three shards. One to three shards went back to disks that were mostly saved amid a chunk move, also between its prepare and its commit. In 24, clients wrote during the vouches. Every row was there once, with its children and each write that a disk had kept. Both kinds of global index found it, on replicas too, and after two more moves |
+| A vouch past moves | 30 histories of four splits or merges on three shards. One to three shards went back to disks that were mostly saved amid a chunk move, also between its prepare and its commit. In 24, clients wrote during the vouches. Every row was there once, with its children and each write that a disk had kept. Both kinds of global index found it, on replicas too, and after two more moves. In eight more, a second vouch took the shard back again, to the same disk or a later one, and no row was missing or doubled |
 | Restores | 18 moments of a cluster with moves, sweeps and a failover, with clocks up to 19 s or 50 s apart. None was refused or torn. Values of 1.3 MB, stored settings and a materialized view came back. In the 12 within 19 s, both kinds of index found every row |
 | Settled reads | 30 more pairs of a write and a read, each write in a transaction that also named a key. Among them were views, partitions' triggers, casts of keys and functions that read other keys. 26 ran on one shard and 15 on two, and no read showed a commit early |
 | Overlapped pipelines | Running clocks, `current_query`, a trigger that counts in a setting, a slow statement under a timeout, and `READ ONLY` |
@@ -128,4 +128,4 @@ What held:
 
 Only read, with no gap found: the proofs of causes and of expiry in a versioned bucket, WAL transfers past a switch of segments, and the last changes to rewinds' code, retries' places and a rollback's check.
 
-Not tried: a real second locale for money, a versioned store other than MinIO, a second vouch after the first has repeated moves, the change stream through those vouches, and real wrong clocks.
+Not tried: a real second locale for money, a versioned store other than MinIO, the change stream through those vouches, and real wrong clocks.
