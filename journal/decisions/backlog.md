@@ -77,18 +77,18 @@ The builds ran alternately, three times each, on an idle 32-core AMD EPYC virtua
 | 27 returns | 249 (166-689), and 7 over 350 | 224 (106-517), and 4 over 350 |
 | 18 switchovers of every shard | 404 (256-520) | 260 (192-435) |
 
-The worst case has not moved. Why a killed zone is slower than one that is cut off was not traced.
+The worst case has not moved. Why a killed zone is slower than one that is cut off was [traced later](killed-zones.md).
 
 ## What stops each target
 
-The traces are from another machine, with Intel cores whose speed varied with its other work.
+The traces are from another machine, with Intel cores whose speed varied with its other work. The losses of 4 shards and the returns were [timed last](killed-zones.md#together), at a fixed 3,600 a second. The other rows were not timed again.
 
 | Target | Measured | What stops it |
 |---|---|---|
-| 4 shards at 60%: 300 ms, and 600 at worst | 395, and 819 | The outage is 100 to 150 ms. A new primary's first transactions then take 100 to 180 on full cores, and a taken seat adds 30 to 60. A moved session first [asks for its serials' levels](sequences-keep-level.md), which a new primary answers after 40 to 110 ms |
+| 4 shards at 60%: 300 ms, and 600 at worst | 398, and 732, in 36 losses. Cuts alone took 286, and 407 at worst; freezes 385, and kills 466 | The outage is 100 to 150 ms, of which about 55 follow the vote. A new primary's first transactions then take 100 to 180 on full cores, and a taken seat adds 30 to 60. A moved session first [asks for its serials' levels](sequences-keep-level.md), which a new primary answers after 40 to 110 ms. The zone that takes the lost shard may then lead three of the four. Why freezes and kills take longer than cuts is [only partly known](killed-zones.md#why-a-killed-zone-is-slow) |
 | The same with 16 shards | 630 to 1,346, in six losses at 1,576 and 1,769 a second. The killed zones' run did not end in its time | Not traced. Two zones served under 3,000 a second, at 1.4 to 1.5 ms of CPU for each request. Most of the longest checkouts began 100 to 320 ms after the fault, and needed one try, so it is the backlog |
 | At 85%: 1 s | 956 at the first loss of one sale, which then fell 26 s behind | The hottest counter. See below |
-| Returns: 350 at worst | 517 | A return includes the switchovers that send the leads home. Most of the longest checkouts fell 2 to 3 s in, at about the time of those |
+| Returns: 350 at worst | 725, and 7 of 36 over 350 | A return includes the switchovers that send the leads home. Most of the longest checkouts fell at those, which go to seats that have had only seconds to warm. The analysis after a failover [was another cause](killed-zones.md#the-slow-return) |
 | Every shard switched over: 250 | 260, and 435 at worst | The shard has no primary for only 40 to 100 ms. Then come the same first transactions, while the old primary replays and new backends open |
 | No election in two hours at 80% | None in 270 s at 5,585 a second, with no error. The longest checkout took 224 ms | Two hours were not run |
 

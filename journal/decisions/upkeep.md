@@ -5,7 +5,7 @@ troubles below by itself. It reports what it finds to the election, which does t
 
 | Trouble | What the seat does | Under `node` |
 |---|---|---|
-| Autovacuum's counts don't survive a failover. | A new primary analyzes its tables after a few seconds, and vacuums [what autovacuum can't judge](large-shards.md#vacuum-after-a-failover). It works at autovacuum's pace, and yields to whoever wants a lock. | `seat/vacuum.go` |
+| Autovacuum's counts don't survive a failover. | A new primary analyzes its tables [once its machine has room](killed-zones.md#the-slow-return), and vacuums [what autovacuum can't judge](large-shards.md#vacuum-after-a-failover). It works at autovacuum's pace, and yields to whoever wants a lock. | `seat/vacuum.go` |
 | Failovers come faster than checkpoints end. | A new primary [takes one at full speed](six-gigabytes.md#a-soak). | `seat/vacuum.go` |
 | A peer is away, or far behind. | It keeps more WAL, while its disk has room. | `repair/absence.go` |
 | Its PostgreSQL has much to replay before it asks for WAL. | It stores and acknowledges WAL itself meanwhile. | `seat/replaying.go` |
