@@ -35,8 +35,7 @@ func TestARestoreServesNoDuplicateThatClocksHaveLeft(t *testing.T) {
 		require.NoError(t, err)
 		return devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Restore: plan}).Steady().Connect(0)
 	}
-	before, at := pass(1, 0)
-	t.Run("dev up runs the checks", func(t *testing.T) {
+	devUp := func(t *testing.T, at time.Time) *pgx.Conn {
 		dir := filepath.Join(t.TempDir(), "restored")
 		t.Cleanup(func() { _ = exec.Command(devtest.Binary(t), "dev", "down", "--dir", dir).Run() })
 		o.zoneproof("dev", "up", "--dir", dir, "--restore", o.to.Place, "--at", o.kept(at).Format(time.RFC3339Nano), "--services=false", "--detach")
@@ -44,6 +43,11 @@ func TestARestoreServesNoDuplicateThatClocksHaveLeft(t *testing.T) {
 		require.NoError(t, err)
 		conn, err := pgx.Connect(t.Context(), c.URLs()[0])
 		require.NoError(t, err)
+		return conn
+	}
+	before, at := pass(1, 0)
+	t.Run("dev up runs the checks", func(t *testing.T) {
+		conn := devUp(t, at)
 		require.Equal(t, ids[0], readNumbers(t, conn, "SELECT id FROM codes"))
 		require.Empty(t, readNumbers(t, conn, "SELECT id FROM uses"))
 	})
@@ -72,5 +76,10 @@ func TestARestoreServesNoDuplicateThatClocksHaveLeft(t *testing.T) {
 		before, at := pass(0, 1)
 		_, err := restored(t, at, at.Sub(before), 0).Exec(t.Context(), "SELECT id FROM codes")
 		require.ErrorContains(t, err, "broken a constraint of public.codes")
+	})
+	t.Run("dev up runs them under a stored isolation level", func(t *testing.T) {
+		o.exec("ALTER DATABASE zoneproof SET default_transaction_isolation = serializable")
+		conn := devUp(t, time.Now())
+		require.Equal(t, ids[1], readNumbers(t, conn, fmt.Sprint("SELECT id FROM codes WHERE id = ", ids[1][0])))
 	})
 }

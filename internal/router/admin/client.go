@@ -9,7 +9,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5"
 
 	"zoneproof/internal/health"
 	"zoneproof/internal/pgsql"
@@ -52,14 +52,15 @@ func (r Remote) Vouch(ctx context.Context, shard int, zone string) (string, erro
 	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.vouch(%d, %s)", shard, pgsql.Literal(zone)))
 }
 
-func (r Remote) connect(ctx context.Context, settings map[string]string) (*pgconn.PgConn, error) {
-	config, err := pgconn.ParseConfig(string(r))
+func (r Remote) connect(ctx context.Context, settings map[string]string) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(string(r))
 	if err != nil {
 		return nil, fmt.Errorf("--url: %w", err)
 	}
 	maps.Copy(config.RuntimeParams, settings)
+	config.RuntimeParams["default_transaction_isolation"] = "read committed" // a stored level may refuse several shards
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, pgsql.WithHint(err)
 	}
@@ -72,7 +73,7 @@ func (r Remote) call(ctx context.Context, sql string) (string, error) {
 		return "", err
 	}
 	defer func() { _ = conn.Close(ctx) }() // the answer is in hand by then
-	results, err := conn.Exec(ctx, sql).ReadAll()
+	results, err := conn.PgConn().Exec(ctx, sql).ReadAll()
 	if err != nil {
 		return "", pgsql.WithHint(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/health"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/router/admin"
 )
 
 func TestCommandsOnARealCluster(t *testing.T) {
@@ -42,4 +43,14 @@ func TestCommandsOnARealCluster(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 	_, err := pgconn.Connect(t.Context(), c.URL(0))
 	require.Equal(t, "57P03", code("", err))
+}
+
+func TestCommandsIgnoreAStoredIsolationLevel(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady()
+	_, err := c.Connect(0).Exec(t.Context(), "ALTER DATABASE zoneproof SET default_transaction_isolation = serializable")
+	require.NoError(t, err)
+	shards, _, err := admin.Remote(c.URL(0)).Joined(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 2, shards)
 }

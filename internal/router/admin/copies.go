@@ -28,13 +28,13 @@ func (r Remote) CompareCopies(ctx context.Context) (findings []string) {
 	var tables [][][]byte
 	if err == nil {
 		defer func() { _ = conn.Close(ctx) }() // the answers are in hand by then
-		tables, err = rowsOf(ctx, conn, referenceTablesSQL)
+		tables, err = rowsOf(ctx, conn.PgConn(), referenceTablesSQL)
 	}
 	if err != nil {
 		return []string{fmt.Sprintf("The copies of reference tables were not compared: %v.", err)}
 	}
 	for _, table := range tables {
-		digests, err := rowsOf(ctx, conn, fmt.Sprintf(digestsSQL, pgsql.Literal(string(table[0]))))
+		digests, err := rowsOf(ctx, conn.PgConn(), fmt.Sprintf(digestsSQL, pgsql.Literal(string(table[0]))))
 		if err != nil {
 			findings = append(findings, fmt.Sprintf("The copies of %s were not compared: %v.", table[0], err))
 			continue

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
@@ -89,7 +88,7 @@ func (r Remote) CheckJoin(ctx context.Context, shard int, how Joining) (err erro
 
 // Joined counts the shards that have, and returns the collation that another must be founded with. It fails if none could join.
 func (r Remote) Joined(ctx context.Context) (shards int, order collation.Collation, _ error) {
-	conn, err := pgx.Connect(ctx, string(r))
+	conn, err := r.connect(ctx, nil)
 	if err != nil {
 		return 0, order, err
 	}
