@@ -129,3 +129,43 @@ What held:
 Only read, with no gap found: the proofs of causes and of expiry in a versioned bucket, WAL transfers past a switch of segments, and the last changes to rewinds' code, retries' places and a rollback's check.
 
 Not tried: a real second locale for money, a versioned store other than MinIO, the change stream through those vouches, and real wrong clocks.
+
+## Records with stale replicas, restores, upgrades and lost writes
+
+This too is **a model's work and judgement**, and it wrote none of the features. It widened the [earlier checker](#records-of-clients-under-faults), which is outside this repository.
+35 records had 1.09 million transactions under 236 sequences of faults. Six more, with a checker of their own, had 128,000 through vouches that lose writes. All ran on three shards of one busy machine.
+The builds ran from 456012ec to 5650ef8d, on which the last nine passed. **No promise was found broken.**
+
+| Promise | How it was checked | Count |
+|---|---|---|
+| P1; A1 | Each acknowledged write must be in the stream and the final tables, also after power cuts | 392,000 writes |
+| P1; J1, J6 | A zone was killed, paused or cut off while primaries were handed to it. Each shard must then get a primary in another | 57 handovers under way |
+| P2; B2, B4, C1, C3 | Each read against the order of its rows' versions, and the times of their acknowledgements | 641,000 statements; 29,000 commits across shards |
+| P3; D1, D7 | Replay was stopped or made to crawl, WAL was delayed or cut one way, and a router could reach only its stale replica. `READ ONLY` blocks stayed open for up to 11 s | 363,000 reads, 3,367 of them while both replicas were over 5 s behind. 247 were over 1 s stale, and the stalest 3.8 s |
+| P3; D2, D3 | Tokens went to new connections, at once or after ageing for up to 5.6 s | 215,000 reads, of which 5,597 needed a write that no replica had replayed |
+| P4; E1 to E5 | Outcomes against the stream, and the time of inserts that need no lock | 3,913 writes got 40001, and 171 got 08007. The longest of 111,000 took 9.2 s |
+| P5; F1 to F7, F10 | Lines against answers, tables, snapshots and resumed readings | 849,000 lines |
+| P6 | The control plane, etcd and the registry were killed for about a third of the sequences | |
+| P7; A3, A6 | Nodes, and whole zones with their routers, returned old or empty, and then another zone was lost. A shard whose last writes only its dead primary still had must take none | 44 disks; 9 such refusals |
+| M1 to M3 | Restores to moments just after a fault, or inside a move or a commit across shards. Each transaction must be whole, there if acknowledged before, and absent if begun after. Also lookups, copies, constraints, sequences, passwords, and old tokens and positions | 34 restores, 5 of them of an upgrade and its rollback; 6,941 transactions within 1 s of a moment |
+| L1 to L3 | From 0.3.1 and back under the whole load: by restarting zones, with faults and moves between, and by `zoneproof upgrade` on hosts. One of the latter lost its control plane and rebooted a zone's nodes | 66 changes of a zone. None of 21,000 lone writes got an error in the upgrades and rollbacks on hosts that had no fault |
+| I10, J16 | libfaketime put PostgreSQL's clock off by 0.8 s to 400 days, made it jump, or ran it 15% off | 49 wrong clocks; 11,000 times read beside one. `status` named each of the 31 that it was asked for |
+| A17, N8, M8, F9, H7 | Vouches for one, two or three old disks, and `restore-shard`, past moves into and out of the shard. Only writes made there since its snapshot may be lost, and none may be shown again. No row may be on two shards, no serial or position given twice, and no consumer left with a lost line | 22 losses, of 3,858 writes and the moves of 399 keys |
+
+**The checker found all 57 lies** that were planted for these records, 44 of them new. It also failed a build whose replicas answered at any age and ignored tokens, on both counts.
+
+Each flag was the test's own:
+
+| Flag | Cause, and what was changed |
+|---|---|
+| `now()` fell by an hour, just after a server's start | A node measures its PostgreSQL's clock once, and had not yet. No real machine has two such clocks. A fall is now judged only from when `status` names the clock, and not beside a jump or a rate |
+| `now()` fell inside a block that committed | The 40001 that I10 asks for had come under a savepoint. The checker now counts that too |
+| Serials fell between one router's clients, 60 times in an upgrade on hosts | The old router and the new one share an address, and each has its own values. The checker now tells them apart. H22 still bounds the fall |
+| A backend aborted with a corrupt heap | libfaketime read its file inside a signal handler. Stock PostgreSQL crashed the same way. It now reads none |
+| A shard took no writes after a vouch | One seat was empty and the third absent, which is A10. The fault was changed. `status` does offer a vouch for the empty disk there, which is then refused |
+
+Four of five moments were refused in a record in which all of one shard's clocks had been an hour ahead, as the manual allows. With one wrong clock in a shard, a refusal counts as broken, and there was none.
+A restore is allowed the clocks' error, and at most 10 s if only one of a shard's is wrong.
+
+Not checked: a wrong time or rate for routers and for nodes' own timers, and so the leases' and rule 3's margins; DDL, joins, reference tables and constraints through a vouch that loses writes;
+backups in S3, encrypted or with gaps; torn pages; a cluster of one shard; notifications; the promises of security, dumps and loads; and real networks.
