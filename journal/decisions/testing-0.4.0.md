@@ -152,7 +152,7 @@ The builds ran from 456012ec to 5650ef8d, on which the last nine passed. **No pr
 | I10, J16 | libfaketime put PostgreSQL's clock off by 0.8 s to 400 days, made it jump, or ran it 15% off | 49 wrong clocks; 11,000 times read beside one. `status` named each of the 31 that it was asked for |
 | A17, N8, M8, F9, H7 | Vouches for one, two or three old disks, and `restore-shard`, past moves into and out of the shard. Only writes made there since its snapshot may be lost, and none may be shown again. No row may be on two shards, no serial or position given twice, and no consumer left with a lost line | 22 losses, of 3,858 writes and the moves of 399 keys |
 
-**The checker found all 57 lies** that were planted for these records, 44 of them new. It also failed a build whose replicas answered at any age and ignored tokens, on both counts.
+**The checker found all 57 lies** that were planted for these records, 43 of them new. It also failed a build whose replicas answered at any age and ignored tokens, on both counts.
 
 Each flag was the test's own:
 
