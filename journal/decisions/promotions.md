@@ -16,13 +16,13 @@ It doesn't stand for 3 s, nor while a peer's log grows. An instalment is about 4
 **Proof.** No rule of voting changes. Rule 6 needs two things of each log: that it has all that its seat has acknowledged, and that it is a prefix of the log of the primary of its last record's epoch.
 
 - The heir's log only grows, so the first holds.
-- The giver's log has the second property, and so has each prefix of it that ends with a record. The heir's becomes such a prefix: the giver's history contains the heir's position, their eras agree at both ends, the bytes of the heir's last page are the same, and every record passes its checksum.
+- The giver's log has the second property, and so has each prefix of it that ends with a record. The heir's becomes such a prefix: the giver's history contains the heir's position, their eras agree at both ends, the bytes of the heir's last page are the same, and every record passes its checksum. After a switch of segments that page is blank, and the history and the eras suffice.
 - The heir takes an instalment only in a Settle task, before it reads its position (rule 5), and takes no epoch above its saved one. It acknowledges none of it.
 - The giver offers only a settled position, so rule 26 has cleared that WAL.
 - A crash leaves whole records, a tail that the next start sets aside, or a timeline with no record, which that start deletes.
 
 If the WAL that neither peer has is itself damaged, nobody can ever lead with it. The seat's disk has then lost data, and it counts as empty under rule 10. It does that only while both peers are present with data.
-An acknowledged write is on one of those two, unless a second disk has lost data as well.
+An acknowledged write is on one of those two, unless a second disk has lost data as well. The blank pages after a switch of segments [once passed for such damage](../bugs/blank-wal-passed-for-damage.md).
 
 `TestAWinnerThatCannotLeadMakesWay` and `TestInstalmentsLoseNoWriteInAStorm` cover this in the simulation.
 

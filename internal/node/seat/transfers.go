@@ -167,8 +167,11 @@ func renounceUnreadable(ctx context.Context, s *Seat, end wal.Position) {
 	if !sound || from >= end.LSN {
 		return
 	}
-	if err := wal.Dir(s.postgres.Data.WALDir()).Check(ctx, from-1, end); !wal.IsGone(err) && !relfile.IsMisread(err) {
-		return
+	// No scan can begin in the blank pages that follow a switch of segments, so one from the segment's start must fail too.
+	for _, start := range []wal.LSN{from - 1, (from - 1).SegmentStart()} {
+		if err := wal.Dir(s.postgres.Data.WALDir()).Check(ctx, start, end); !wal.IsGone(err) && !relfile.IsMisread(err) {
+			return
+		}
 	}
 	s.step(func(m *election.Machine) {
 		if heirs, now := m.Heirs(); len(heirs) == election.Seats-1 && now == end && m.SettleAnew() {

@@ -1,6 +1,7 @@
 package damage
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
 
@@ -58,6 +60,33 @@ func TestAShardOutlivesAWinnerThatCannotBePromoted(t *testing.T) {
 			require.Equal(t, "2", s.must("SELECT count(DISTINCT note) FROM notes"))
 		})
 	}
+}
+
+// The peers' logs end with a switch of segments, whose blank pages are no damage.
+func TestAWinnerThatCannotBePromotedGivesItsWALPastASwitchOfSegments(t *testing.T) {
+	const switchSegments = "SELECT pg_logical_emit_message(false, 'test', '', true) FROM pg_switch_wal()"
+	s := newShard(t, dev.Options{})
+	s.must("INSERT INTO notes VALUES ('before')")
+	s.Steady()
+	s.lead(s.p)
+	winner := s.p
+	s.beneath(winner, switchSegments) // so the next is early in its segment
+	s.awaitReplay()
+	_, lift := s.StopAllAt(stop.AfterSegment)
+	hasSegment := fmt.Sprintf("SELECT (lsn - '0/0') %% %d = 0 OR lsn >= '%s' FROM pg_last_wal_receive_lsn() lsn", wal.SegmentBytes, s.beneath(winner, switchSegments))
+	s.awaitBeneath(s.a, hasSegment, "t")
+	s.awaitBeneath(s.b, hasSegment, "t")
+	s.Kill(s.a.Name, s.b.Name)
+	lift()
+	s.logMegabytes(winner, "1")
+	s.Kill(winner.Name)
+	s.spoilFileMap(winner)
+	s.Reboot(winner.Name, s.a.Name, s.b.Name)
+
+	s.must("INSERT INTO notes VALUES ('after')")
+	s.await("P says why it has made way", func() bool { return s.hasSaid(winner, "keeps failing to lead") })
+	require.Equal(t, "2", s.must("SELECT count(DISTINCT note) FROM notes"))
+	require.False(t, s.hasSaid(winner, "the WAL that only this seat has is damaged"))
 }
 
 // B led first, and flushed WAL that nobody else has. A is down, so the later writes are on no other disk than P's.

@@ -173,6 +173,13 @@ func TestALogThatEndsWithASwitchOfSegmentsIsContinued(t *testing.T) {
 	require.NoError(t, transfer.AddTo(taker, l.short))
 	require.True(t, slices.Equal(l.tail(t, l.giver, l.long), l.tail(t, taker, l.long)))
 
+	var link bytes.Buffer // as the previous release gives it
+	require.NoError(t, binary.Write(&link, binary.BigEndian, l.long))
+	link.Write(l.tail(t, l.giver, l.long))
+	previous, err := TakePrevious(&link, func(wal.Position) wal.Position { return l.short })
+	require.NoError(t, err)
+	require.True(t, slices.Equal(transfer.WAL, previous.WAL))
+
 	shared := l.short.LSN - transfer.from()
 	transfer.WAL = slices.Delete(transfer.WAL, int(shared), int(shared+wal.SegmentBytes))
 	transfer.After.LSN += wal.SegmentBytes
