@@ -46,8 +46,20 @@ func TestOnlyPlainDDLLeavesItsBackendToOthers(t *testing.T) {
 		pid := open.do(wire.Stay, query("SELECT zoneproof.backend_pid()")).rows[0]
 		open.do(wire.Stay, flagged(wire.DDL, query(ddl)))
 		open.do(wire.Rollback)
-		// By now it is back in the pool, or has ended. Whether the next stream gets it depends on what the node is warming.
-		return n.value("SELECT count(*) FROM pg_stat_activity WHERE pid = "+pid) == "1"
+		if n.value("SELECT count(*) FROM pg_stat_activity WHERE pid = "+pid) == "0" {
+			return false
+		}
+		// The node may be warming it, so the backends that streams get meanwhile are spent.
+		for deadline := time.Now().Add(patience); ; {
+			next := n.begin(block)
+			if next.do(wire.Stay, query("SELECT zoneproof.backend_pid()")).rows[0] == pid {
+				next.do(wire.Commit)
+				return true
+			}
+			next.do(wire.Stay, flagged(wire.DDL, query("CREATE FUNCTION spent() RETURNS int LANGUAGE sql RETURN 1")))
+			next.do(wire.Rollback)
+			require.True(t, time.Now().Before(deadline), "after %s the backend lives on, and serves nobody", ddl)
+		}
 	}
 	n.ddl("CREATE TABLE setting (a text CHECK (set_config('app.note', a, false) <> ''))")
 	for _, ddl := range []string{"CREATE TABLE fresh (id serial, at timestamptz DEFAULT now())", "CREATE INDEX ON t (n)", "TRUNCATE t"} {
