@@ -30,7 +30,7 @@ const StoredExpressions = `(
 // It leaves out views and the bodies of functions, since each use of those is judged.
 func ConversionsSQL(where string) string {
 	return `SELECT pg_catalog.json_build_object(
-	'trees', pg_catalog.json_agg(pg_catalog.json_build_object('name', pg_catalog.pg_describe_object(class, object, 0), 'tree', tree)),
+	'trees', pg_catalog.json_agg(pg_catalog.json_build_object('name', pg_catalog.pg_describe_object(class, object, 0), 'object', object, 'tree', tree)),
 	'domains', CASE WHEN pg_catalog.count(*) OPERATOR(pg_catalog.>) 0 THEN ARRAY(SELECT oid::pg_catalog.int8 FROM pg_catalog.pg_type
 		WHERE typtype OPERATOR(pg_catalog.=) 'd' AND pg_catalog.regexp_like(pg_catalog.pg_basetype(oid)::pg_catalog.oid::pg_catalog.text, '^(26|` + objectTypes + `)$')) END)
 FROM ` + StoredExpressions + where + ` AND kind OPERATOR(pg_catalog.<>) ALL ('{rule,body}') AND pg_catalog.regexp_like(tree, '` + converts + `')`

@@ -34,6 +34,7 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.insist("CREATE TRIGGER wake AFTER INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION wake()")
 	u.insist("INSERT INTO jobs VALUES (1, 1)")
 	u.insist("CREATE ROLE clerk; GRANT clerk TO CURRENT_USER")
+	u.insist("CREATE TABLE numbered (object oid CHECK (object < 100000))") // this release would refuse that
 	require.Equal(t, []string{"wake()"}, u.query(changelogsQuery(t)))
 
 	t.Log("only shard 0 is migrated")
@@ -98,6 +99,9 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.up("--restore", backups)
 	u.requireJobHeard(11)
 	u.requireStoredSetting()
+	u.insist("CREATE SCHEMA attic; ALTER TABLE numbered SET SCHEMA attic")
+	u.requireRefused("CREATE TABLE copied (LIKE attic.numbered INCLUDING ALL)")
+	u.insist("DROP SCHEMA attic CASCADE")
 	require.NoError(t, os.WriteFile(dump, []byte(run(t, current, "dump", "--url", u.urls[0])+"\n"), 0o600))
 
 	t.Log("loaded")

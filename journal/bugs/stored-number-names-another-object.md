@@ -10,6 +10,8 @@ It refuses each node that makes an OID of anything but another OID, a name or a 
 
 An unsharded table is not spared: it may be sharded later, and the name always serves. A lone shard takes such DDL. Its second shard was given the number too, so the join now names those definitions and stops.
 
+What 0.3.1 stored looks new once DDL has moved or granted it, or its author's id has come round. So before it refuses, the router asks which of those trees were committed already.
+
 Bodies of functions have no such trees. They were taken to deal only in their shard's own numbers, so `RETURN 16999` passed. Now the rule of queries holds in code too (`plan/code_numbers.go`).
 Off shard 0, what may be an integer can't be cast to an object, compared with one, assigned to one, passed for one or returned as one. A sharded table's integer column counts as a client's number, in queries and in `ALTER COLUMN TYPE` too.
 

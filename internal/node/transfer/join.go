@@ -153,7 +153,7 @@ func (p *joinPart) requireNoNumbers() error {
 	if err != nil {
 		return err
 	}
-	numbered, err := tree.KeepingNumbers(document)
+	numbered, err := tree.KeepingNumbers(document, tree.NoConversions)
 	if numbered != nil {
 		return lastingError("these take a number for an OID or the reverse, which would mean another object on a second shard, so give its name: " + strings.Join(numbered, ", "))
 	}

@@ -21,6 +21,8 @@ type Question struct {
 	// Shard is the one to ask if the transaction has a part there, or else if Exactly is set.
 	Shard   int
 	Exactly bool
+	// Outside asks Shard what has been committed, so the step must wait for none of the transaction's locks.
+	Outside bool
 }
 
 // Ask returns the output of a question.
@@ -29,7 +31,7 @@ func (co *Coordinator) Ask(q Question) (pgmsg.Answers, error) {
 	if err != nil {
 		return nil, err
 	}
-	if q.Exactly && p.shard != q.Shard {
+	if q.Outside || q.Exactly && p.shard != q.Shard {
 		p = co.outsider(q.Shard)
 	}
 	if q.Catalog == nil {

@@ -3,6 +3,7 @@ package tree
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -46,19 +47,28 @@ func (n *Node) IsNumberOfObject() bool {
 		n.Is("RELABELTYPE") && n.hasType(integerOID) && n.Child("arg", 1).hasType(objectTypes...)
 }
 
-// KeepingNumbers takes what catalog.ConversionsSQL gives. It names the definitions that take a number for an OID, or the reverse.
-func KeepingNumbers(document string) (names []string, _ error) {
-	var stored struct {
+// NoConversions is what catalog.ConversionsSQL gives if it finds none.
+const NoConversions = "{}"
+
+type definition struct{ Name, Object, Tree string }
+
+// KeepingNumbers takes two results of catalog.ConversionsSQL, from one shard. It names the definitions
+// in the first that take a number for an OID, or the reverse, unless the second has them too.
+func KeepingNumbers(document, excused string) (names []string, _ error) {
+	var stored, old struct {
 		Domains []int64
-		Trees   []struct{ Name, Tree string }
+		Trees   []definition
 	}
-	if err := json.Unmarshal([]byte(document), &stored); err != nil {
+	if err := errors.Join(json.Unmarshal([]byte(document), &stored), json.Unmarshal([]byte(excused), &old)); err != nil {
 		return nil, fmt.Errorf("decode the schema's expressions: %w", err)
 	}
 	own := oidTypes(slices.Concat(objectTypes, stored.Domains, []int64{oidOID}))
-	for _, definition := range stored.Trees {
-		if nodes, ok := Parse(definition.Tree); !ok || slices.ContainsFunc(nodes, own.keepsNumber) {
-			names = append(names, definition.Name)
+	for _, d := range stored.Trees {
+		if slices.ContainsFunc(old.Trees, func(o definition) bool { return o.Object == d.Object && o.Tree == d.Tree }) {
+			continue
+		}
+		if nodes, ok := Parse(d.Tree); !ok || slices.ContainsFunc(nodes, own.keepsNumber) {
+			names = append(names, d.Name)
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names))), nil

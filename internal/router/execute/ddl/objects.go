@@ -27,11 +27,7 @@ func (a agreement) compareStoredObjects() error {
 	if len(a.Tx.Shards()) < 2 {
 		return nil
 	}
-	documents, err := a.askEach(conversionsSQL)
-	if err != nil {
-		return err
-	}
-	switch numbered, err := tree.KeepingNumbers(documents[0]); {
+	switch numbered, err := a.newlyNumbered(); {
 	case err != nil:
 		return err
 	case numbered != nil:
@@ -39,4 +35,20 @@ func (a agreement) compareStoredObjects() error {
 			"Give the object's name, and keep it as a regclass or the like.")
 	}
 	return a.agreeOnNew(storedObjectsSQL, errStoredOID)
+}
+
+// newlyNumbered leaves out what an earlier release stored. That looks new once DDL has moved it or granted it, and when its author's id has come round.
+func (a agreement) newlyNumbered() ([]string, error) {
+	documents, err := a.askEach(conversionsSQL)
+	if err != nil {
+		return nil, err
+	}
+	if numbered, err := tree.KeepingNumbers(documents[0], tree.NoConversions); numbered == nil {
+		return nil, err
+	}
+	committed, err := a.Co.Ask(txn.Question{Step: txn.OwnStep(catalog.ConversionsSQL(" WHERE true")), Shard: a.Tx.Shards()[0], Outside: true})
+	if err != nil {
+		return nil, err
+	}
+	return tree.KeepingNumbers(documents[0], string(committed.First()))
 }
