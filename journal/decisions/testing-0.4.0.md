@@ -169,3 +169,23 @@ A restore is allowed the clocks' error, and at most 10 s if only one of a shard'
 
 Not checked: a wrong time or rate for routers and for nodes' own timers, and so the leases' and rule 3's margins; DDL, joins, reference tables and constraints through a vouch that loses writes;
 backups in S3, encrypted or with gaps; torn pages; a cluster of one shard; notifications; the promises of security, dumps and loads; and real networks.
+
+## WAL past a switch of segments, and the last refusals
+
+This too is **a model's work and judgement**, and it wrote none of what it tested.
+
+| Found | Now |
+|---|---|
+| A failing winner whose peers' logs ended with a switch gave up its sound data, in 4 runs of 4. Release 0.3.1 has the same check | [Fixed](../bugs/blank-wal-passed-for-damage.md) |
+| A definition of 0.3.1 that takes a number for an OID stopped `GRANT ON ALL FUNCTIONS` and `SET SCHEMA`. By the code, it would stop all DDL once its author's id came round | [Fixed](../bugs/stored-number-names-another-object.md) |
+| A dump with such a definition loads into one shard only, and one shard with it takes no second | A step in the changelog, which also lacked the refusal of a cascade's lock |
+| `TestOnlyPlainDDLLeavesItsBackendToOthers` had come to pass with a backend that lives on and serves nobody | A stream must get it again |
+
+What held:
+
+- A crashed primary of 0.3.1, built with its stop points, gave its WAL to an upgraded replica at a switch, in 3 runs of 3.
+- The proof of a transfer was read against the code. A blank page no longer ties the two logs, and the first new record's link to the switch is left to PostgreSQL's replay. No way was found past the eras, the epochs and the giver's history.
+- A cluster of 0.3.1 with eight such definitions opened, took unrelated DDL and gained a third shard. A backup with one was restored. Of 28 triggers that deal in objects, none was newly refused.
+- The test of new features lost only its expected failure. That case is now a halt, with tests of its own. A rollback by hand still ignores stored settings.
+
+Not tried: transaction ids that really come round, a switch whose own record crosses a page, an early transfer from 0.3.1 at a switch, and the refusal of a cascade's lock beyond its test.
