@@ -79,7 +79,41 @@ A race holds a write or a query at a drawn request, and the query must see all o
 About 15,000 steps found no wrong answer. Four differences were the test's own: an inlined function's type modifier, a portal that an error had left open, a custom setting that a refused batch had defined, and a row's error that came before another's lock.
 One was real and harmless: a spooled cursor doesn't stop DDL on its table. The manual now says so.
 
-**The first races had no power.** With global snapshots removed, eight scripts passed, since a race's two sides seldom used one table and the write got only 50 ms. Now two scripts of six fail without them. 100,000 steps have not been run, and no script reads replicas.
+**The first races had no power.** With global snapshots removed, eight scripts passed, since a race's two sides seldom used one table and the write got only 50 ms. Now two scripts of six fail without them.
+
+## 100,000 generated steps
+
+This is **a model's work and judgement**, and it wrote none of the features. 773 fresh scripts had **105,720 steps compared**: 92,400 gave PostgreSQL's answer, 13,313 failed as it did, and 7 differed.
+About five in each script only place a table or an index, after which the tables are compared. Not counted are 7,464 refusals, 1,747 steps that met a lock or 40001, 105 that were skipped or had no one answer,
+and three batches that were stopped before they had logged totals. 50,770 of the steps came after both fixes below, and none of those differed.
+
+| Build | Seeds, with gaps where a batch was stopped | Compared | Differed |
+|---|---|---|---|
+| 456012ec, the earlier grammar | 40001-40280 | 38,429 | 4 |
+| 456012ec | 50011-50020 | 1,317 | 0 |
+| b7b9e5cf | 40401-40531 | 8,889 | 2 |
+| a6da3611 with the fix for 55006 | 40561-40649 | 6,315 | 1 |
+| a6da3611 with both fixes | 40721-40840 | 16,514 | 0 |
+| 29b7ff39 | 40841-41000 | 22,146 | 0 |
+| 999adb86 | 41001-41135 | 12,110 | 0 |
+
+All but the first row have the new grammar, and all of those but 29b7ff39's ran with `-lag 20ms -routers 2`. It adds notifications, DDL in code, `SELECT INTO`, `UNLOGGED`, `REFRESH CONCURRENTLY`,
+`count(DISTINCT (a, b))`, correlated joins, and two openers of `REPEATABLE READ`. A third of the scripts read replicas, with a token for every commit so far.
+
+| Seed | Found | Now |
+|---|---|---|
+| 40459, 40645 | A wrong answer: another session read `''` for a custom setting that it had never set | [Fixed](../bugs/early-snapshot-leaks-a-settings-name.md) |
+| 40488 | In a block, DDL in a named portal got 55006 after a simple query of its table, whose portal the node had left open | Fixed, and kept as `spent-portal.json` |
+| 40072 | 25006 for a branch that a read-only block doesn't take | [Open](../bugs/read-only-block-fails-for-a-branch.md), and left out of the grammar |
+| 40030 | Stock PostgreSQL failed on a function's old plan, after a column's type had changed | The judge's fault. It skips that error |
+| 40108, 40184 | Stock PostgreSQL waited for a lock, and the cluster gave the error that would have followed | The judge's fault. It takes any error there |
+
+The judge also lets a replica miss the lock of uncommitted DDL, and ends a block that a refused batch has begun.
+
+**The first reads of replicas had no power.** With other sessions' tokens withheld, six scripts passed, since the tables were read in one batch, which goes to primaries. Read one by one, four of four fail under `-lag 40ms`.
+CI's run has no lag, so it would seldom notice a lost token.
+
+No script has stored settings, exported snapshots, pgvector or PostGIS, a failover or a move. No planted fault has tested the comparison of notifications.
 
 ## Records of clients under faults
 
