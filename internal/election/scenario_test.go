@@ -341,6 +341,17 @@ func TestThreeRebootedSeatsRecoverUnaided(t *testing.T) {
 	})
 }
 
+func TestAnEmptyDiskAsksForNoVouch(t *testing.T) {
+	play(t, func(s *scene) {
+		s.p.powerOff()
+		s.a.restartAfter(s.a.powerOff, 1)
+		s.a.replaceDisk(s.a.backups[0])
+		s.expectRefusal(s.a, "[P] is silent: start it, since an empty disk takes no vouch")
+		require.ErrorContains(t, s.a.node.takeVouch(), "this disk is empty")
+		s.recover()
+	})
+}
+
 func TestTwoEmptyDisksNeedAnOperator(t *testing.T) {
 	play(t, func(s *scene) {
 		for _, h := range []*host{s.p, s.a} {

@@ -34,8 +34,11 @@ func (m *Machine) Why(names [Seats]string) string {
 	case m.pledges.isRedeeming():
 		return m.doubt() + ", so it is asking its notaries whether its pledge stands"
 	case !m.proven && !m.pledges.informed():
-		return fmt.Sprintf("%s, so it must first hear from both peers, and %v is silent: "+
-			"start it, or run zoneproof vouch if this disk is current", m.doubt(), silent)
+		advice := "or run zoneproof vouch if this disk is current"
+		if m.claim() == (wal.Position{}) {
+			advice = "since an empty disk takes no vouch"
+		}
+		return fmt.Sprintf("%s, so it must first hear from both peers, and %v is silent: start it, %s", m.doubt(), silent, advice)
 	case !m.proven && m.phase == Following:
 		return fmt.Sprintf("%s, so it is catching up with %s before it votes or answers", m.doubt(), names[m.subject])
 	case m.phase == Leading && len(silent) == Seats-1:
