@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -207,7 +206,7 @@ func (h *sitting) judge(p panel, st step, got answer) string {
 			return skipped
 		}
 		return unsettled
-	case want.Code == lockTimeout && got.err != nil: // which would have come after the lock
+	case want.Code == lockTimeout && got.err != nil && !strings.HasPrefix(got.Code, "XX"): // which would have come after the lock
 		return invalid
 	case !want.equals(got) || p[0].conn.TxStatus() != p[1].conn.TxStatus():
 		h.complaint = fmt.Sprintf("%q\nwant %+v %v\ngot  %+v %v", st.SQL, want, want.err, got, got.err)
@@ -291,13 +290,8 @@ func (p panel) realign() {
 	}
 }
 
-func (p panel) askStock(st step) (both [2]answer) {
-	var second sync.WaitGroup
-	second.Go(func() { both[1] = p[2].send(st) })
-	both[0] = p[1].send(st)
-	second.Wait()
-	return both
-}
+// askStock asks in turn, since the commits that notify share one lock across databases, and a wait for it could time out.
+func (p panel) askStock(st step) [2]answer { return [2]answer{p[1].send(st), p[2].send(st)} }
 
 func (p panel) send(st step) {
 	for _, c := range p {

@@ -27,7 +27,12 @@ func TestGeneratedScripts(t *testing.T) {
 	t.Parallel()
 	j, total := newJury(t), tally{counts: map[string]map[string]int{}}
 	onReplicas := map[string]int{}
-	for n := range uint64(*scripts) {
+	uncompared := func() []string {
+		return slices.DeleteFunc(slices.Clone(scriptRules["step"]), func(rule string) bool { return total.counts[strings.Trim(rule, "<>")][same] > 0 })
+	}
+	// On a busy machine a lock's timeout or a late replica can cost a rare kind of step its only comparison.
+	const spareScripts = 4
+	for n := uint64(0); n < uint64(*scripts) || n < uint64(*scripts)+spareScripts && len(uncompared()) > 0; n++ {
 		s := drawScript(rand.New(rand.NewPCG(*seed+n, 0)))
 		v := j.hear(s)
 		for i, outcome := range v.outcomes {
@@ -54,9 +59,7 @@ func TestGeneratedScripts(t *testing.T) {
 		t.Logf("%-9s %v", rule, total.counts[rule])
 	}
 	t.Logf("of the total, in scripts on replicas: %v", onReplicas)
-	for _, rule := range scriptRules["step"] {
-		assert.NotZero(t, total.counts[strings.Trim(rule, "<>")][same], "no %s was compared", rule)
-	}
+	assert.Empty(t, uncompared(), "these kinds of step were never compared")
 }
 
 // Each once went wrong, or does if a check is removed. A fix may refuse its last step, and no other.
