@@ -96,3 +96,22 @@ These are **a model's judgement** of three changes that it did not write. It rea
 | `awaitJudge` takes the version from PostgreSQL, not from the node's status | Stricter. The status could still have the version from before the DDL, so a test could begin on the slow path. It reads beneath the node, and so changes none of its state |
 | `TestABusyShardsFailoverUsesWhatItsReplicasMadeReady` keeps one link cut | Stricter. The seat is now surely behind when it crosses the fork, and the other must lead. The rows, the crash and every earlier assertion are the same |
 | The releases' `awaitRestorable` reads the backups, not `status` | As strict about the restore: the deadline and the checks of rows are the same, and every shard must be in the survey. These tests no longer show that the moment in `status` can be restored. Those of `internal/backup` still do, for this build |
+
+## From 456012ec on
+
+These are **a model's judgement**, of changes up to b2c9046a that it did not write. It read every changed line of the existing tests and their harnesses, and ran those that it then changed.
+
+**No fault test had its limits, timing or seed eased, and none was deleted.**
+
+| Change | Verdict |
+|---|---|
+| `TestNewFeaturesThroughAnUpgradeARollbackAndARestore` lost its expected failure | `upgrade` now halts there, and two new tests require that. A rollback by hand still ignores stored settings, which the manual says and **no test now shows**. The rest is stricter. Its query for the asynchronous index names that index, since release 0.4.0's data has others |
+| `TestOnlyPlainDDLLeavesItsBackendToOthers` | As strict, after its second change. A spent backend must have ended, and a stream must get a kept one, though not the very next stream. The node ends a backend before it replies, so that check has no race |
+| `TestADefaultNamesOneObjectOnEveryShard` | Stricter. It has 18 more refusals, and its expected failure is now a refusal in `TestCodeTakesNoNumberForAnObject`, which expects another form to fail |
+| The scripts' grammar grew, and a third of the scripts read replicas | Each seed now gives another script. A `DO` block's DDL got an `ELSE`, to stay clear of [a bug](../bugs/read-only-block-fails-for-a-branch.md) that has its own expected failure |
+| Their judge takes any error where stock PostgreSQL timed out on a lock | **Weaker**, since the cluster may rightly give the error that would have followed. **Partly restored:** an internal error is wrong again |
+| It skips PL/pgSQL's error for an old plan, and lets a replica miss a lock | Weaker only where one PostgreSQL has no one answer, or on replicas, which no script read before |
+| It asked both stock databases at once | **Undone.** Commits that notify share one lock across databases, so a timeout of 20 ms could end a script early |
+| Every kind of step must be compared once | That had come to rest on one savepoint's step. **Mended:** while a kind is missing, up to four more scripts are drawn. The first four always run, and the requirement is the same |
+| The dashboard's password file and the chart's marks have a byte order mark, a tab or a carriage return | Stricter for those. No case of the former has a plain file now, but `TestSettingsAreReadAsWrittenOrRefused` reads one by the same function |
+| Cases added to the tests of restores, upgrades, joins, rights, savepoints, snapshots and wide transactions; the releases' `candidates`; the session's fields; changed signatures | As strict or stricter |

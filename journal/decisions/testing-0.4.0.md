@@ -106,7 +106,7 @@ All but the first row have the new grammar, and all of those but 29b7ff39's ran 
 | 40488 | In a block, DDL in a named portal got 55006 after a simple query of its table, whose portal the node had left open | Fixed, and kept as `spent-portal.json` |
 | 40072 | 25006 for a branch that a read-only block doesn't take | [Open](../bugs/read-only-block-fails-for-a-branch.md), and left out of the grammar |
 | 40030 | Stock PostgreSQL failed on a function's old plan, after a column's type had changed | The judge's fault. It skips that error |
-| 40108, 40184 | Stock PostgreSQL waited for a lock, and the cluster gave the error that would have followed | The judge's fault. It takes any error there |
+| 40108, 40184 | Stock PostgreSQL waited for a lock, and the cluster gave the error that would have followed | The judge's fault. It takes any but an internal error there |
 
 The judge also lets a replica miss the lock of uncommitted DDL, and ends a block that a refused batch has begun.
 
@@ -145,7 +145,7 @@ This too is **a model's work and judgement**, and it wrote none of the features.
 |---|---|
 | A stored isolation level kept `load` from finishing, and a stored `array_nulls` changed its rows. So did a time zone that the script stored itself | [Fixed](../bugs/stored-settings-change-a-load.md) |
 | A `REPEATABLE READ` client that hung up on 40001 got it again for ever | [Fixed](../bugs/wide-retry-needed-a-rollback.md) |
-| Under a stored isolation level, `check_constraints` is refused, with a hint. So `dev up --restore` should stop there too | Left so |
+| Under a stored isolation level, `check_constraints` is refused, with a hint. So `dev up --restore` should stop there too | The commands now set their own level: `TestCommandsIgnoreAStoredIsolationLevel`, and `TestARestoreServesNoDuplicateThatClocksHaveLeft`. A client's own call is still refused |
 
 What held:
 
@@ -196,7 +196,7 @@ Each flag was the test's own:
 | `now()` fell inside a block that committed | The 40001 that I10 asks for had come under a savepoint. The checker now counts that too |
 | Serials fell between one router's clients, 60 times in an upgrade on hosts | The old router and the new one share an address, and each has its own values. The checker now tells them apart. H22 still bounds the fall |
 | A backend aborted with a corrupt heap | libfaketime read its file inside a signal handler. Stock PostgreSQL crashed the same way. It now reads none |
-| A shard took no writes after a vouch | One seat was empty and the third absent, which is A10. The fault was changed. `status` does offer a vouch for the empty disk there, which is then refused |
+| A shard took no writes after a vouch | One seat was empty and the third absent, which is A10. The fault was changed. `status` offered a vouch for the empty disk there, which was then refused. It no longer does: `TestAnEmptyDiskAsksForNoVouch` |
 
 Four of five moments were refused in a record in which all of one shard's clocks had been an hour ahead, as the manual allows. With one wrong clock in a shard, a refusal counts as broken, and there was none.
 A restore is allowed the clocks' error, and at most 10 s if only one of a shard's is wrong.
