@@ -73,6 +73,8 @@ func showsTransfersWhole(s *stage) {
 	for round := range 12 {
 		first, buyer := s.awaitNarrow(0, round%shards, 2)
 		second, reader := s.pick((round+1)%shards), s.connect(round%3, fromReplica)
+		const lookup = "SELECT paid FROM sold WHERE buyer = %d ORDER BY 1"
+		s.await("the reader has seen the first row", func() bool { return reader.must(lookup, buyer) == "0" }) // until then it may lack that too
 		store := fmt.Sprintf("INSERT INTO sold VALUES (%d, %d)", second, buyer)
 		if round%2 == 0 {
 			s.must("%s", store)
@@ -80,7 +82,7 @@ func showsTransfersWhole(s *stage) {
 		}
 		s.must("%s; UPDATE sold SET paid = CASE k WHEN %d THEN 1 ELSE -1 END WHERE k IN (%[2]d, %d)", store, first, second)
 		s.await("the commit shows", func() bool {
-			paid := reader.must("SELECT paid FROM sold WHERE buyer = %d ORDER BY 1", buyer)
+			paid := reader.must(lookup, buyer)
 			require.Contains(s.t, []string{"0", "0\n0", "-1\n1"}, paid)
 			return paid == "-1\n1"
 		})
