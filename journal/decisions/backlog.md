@@ -81,7 +81,7 @@ The worst case has not moved. Why a killed zone is slower than one that is cut o
 
 ## What stops each target
 
-The traces are from another machine, with Intel cores whose speed varied with its other work. The losses of 4 shards and the returns were [timed last](killed-zones.md#together), at a fixed 3,600 a second. The other rows were not timed again.
+The traces are from another machine, with Intel cores whose speed varied with its other work. The losses of 4 shards and the returns were [timed last](killed-zones.md#together), at a fixed 3,600 a second. [The release's runs](figures-0.4.0.md#the-release) repeat most rows.
 
 | Target | Measured | What stops it |
 |---|---|---|
@@ -90,7 +90,7 @@ The traces are from another machine, with Intel cores whose speed varied with it
 | At 85%: 1 s | 956 at the first loss of one sale, which then fell 26 s behind | The hottest counter. See below |
 | Returns: 350 at worst | 725, and 7 of 36 over 350 | A return includes the switchovers that send the leads home. Most of the longest checkouts fell at those, which go to seats that have had only seconds to warm. The analysis after a failover [was another cause](killed-zones.md#the-slow-return) |
 | Every shard switched over: 250 | 260, and 435 at worst | The shard has no primary for only 40 to 100 ms. Then come the same first transactions, while the old primary replays and new backends open |
-| No election in two hours at 80% | None in 270 s at 5,585 a second, with no error. The longest checkout took 224 ms | Two hours were not run |
+| No election in two hours at 80% | [Two](figures-0.4.0.md#two-hours-with-no-fault), both in sales that fell 20 s behind with one core for each zone | Not traced |
 
 **85% is all that the hottest counter can sell.** In that sale each buyer held the row for 8 to 11 ms, even with three zones: 2.5 to 3.5 to reach the client, 4 to 5.5 for the `COMMIT` to come back, and 2 in the node. So it sold 85 to 120 a second, and was offered 119.
 The closed loop that sets the rate is limited by the same row, whose turn then took 7 to 10 ms. Its 256 clients also leave their backlog there unserved, which five seconds don't average out. A quicker turn would raise that rate too, until the cores set it.
