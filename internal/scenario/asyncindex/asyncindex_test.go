@@ -51,6 +51,7 @@ func outlivesAStuckKeeper(s *stage) {
 
 	s.t.Log("so does one that has read the row")
 	reader := s.connect(1, fromReplica)
+	s.await("a replica has the older row", func() bool { return reader.must("SELECT count(*) FROM sold WHERE k = %d", first) == "1" }) // another shard's may lag
 	s.await("a replica has the row", func() bool { return reader.must("SELECT count(*) FROM sold WHERE k = %d", second) == "2" })
 	require.Equal(s.t, "2", reader.must(count, buyer))
 
