@@ -115,3 +115,22 @@ These are **a model's judgement**, of changes up to b2c9046a that it did not wri
 | Every kind of step must be compared once | That had come to rest on one savepoint's step. **Mended:** while a kind is missing, up to four more scripts are drawn. The first four always run, and the requirement is the same |
 | The dashboard's password file and the chart's marks have a byte order mark, a tab or a carriage return | Stricter for those. No case of the former has a plain file now, but `TestSettingsAreReadAsWrittenOrRefused` reads one by the same function |
 | Cases added to the tests of restores, upgrades, joins, rights, savepoints, snapshots and wide transactions; the releases' `candidates`; the session's fields; changed signatures | As strict or stricter |
+
+## Replicas that the asynchronous index's test took for fresh
+
+This is **a model's judgement** of 218e0a02, which it did not write. `showsTransfersWhole` had failed once on a busy machine, when a lookup gave no rows.
+
+**The test was wrong, and the new one is as strict.** Its reader was new and had no token, so it could lack both the first row and the commit (D1). It now sees that row first, and may then not lose it (W6).
+
+| Trial | Old scene | New scene |
+|---|---|---|
+| The reader's replica is cut off from its primary just before the first row | No rows in 3 of 4 rounds, within 0.3 s of the cut. A read by key then lacked the row too | Right in all 4 |
+| The same, on the parent of dc5f50dd | The same | The same |
+| `ConfirmReplicas` always passes | Torn in 223 of 228 rounds, and in all 19 scenes | Torn in 206 of 216 rounds, and in all 18 scenes |
+
+So dc5f50dd is not the cause. It changes only reads that have left the replicas, and those ask every primary. Holding back replay alone gave no empty answer after the commit:
+a replica that has received one is not calm, so the read moves to primaries.
+
+**`outlivesAStuckKeeper` had the same flaw.** A new reader that had seen one shard's row had to count an older row of another shard too, and replicas keep no such order. With that shard's replay held back,
+it failed in both of two runs. The reader now sees both rows first, and passed both. If `Demand` leaves out what a session has seen, the old and the new scene each fail in both of two runs.
+This change has had no second reader. The package's other assertions rest on a token, a session's own writes or reads, an age of 5 s, or primaries.

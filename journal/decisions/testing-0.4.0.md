@@ -170,6 +170,9 @@ This too is **a model's work and judgement**, and it wrote none of the features.
 35 records had 1.09 million transactions under 236 sequences of faults. Six more, with a checker of their own, had 128,000 through vouches that lose writes. All ran on three shards of one busy machine.
 The builds ran from 456012ec to 5650ef8d, on which the last nine passed. **No promise was found broken.**
 
+After the last fixes, nine more ran on 218e0a02: 256,000 transactions with 92,000 acknowledged writes, 54 sequences of faults, 3 vouches, 4 restores and 12 changes of a zone's release.
+None broke a promise, and the checker found all 67 planted lies. The stalest replica read was 3.9 s old, and the longest write with no lock took 8.6 s. The counts below leave these out.
+
 | Promise | How it was checked | Count |
 |---|---|---|
 | P1; A1 | Each acknowledged write must be in the stream and the final tables, also after power cuts | 392,000 writes |
