@@ -118,6 +118,21 @@ A star marks a sale that was stopped after it had reported its stalls, and perha
 | Killed | none; 2991 1412 1606\* | none |
 | Its return | none; 1674 223 188 | none |
 
+### At 85%, and at equal rates: a spoilt series
+
+**The host withheld so much CPU that these runs compare nothing,** and they were not repeated. They show only that a starved cluster falls behind by tens of seconds. Each round had other kinds of loss, and each sale 100 s.
+"None" marks one that gave no figure in that time. No connection broke in the others, no commit got 08007, and their checks passed.
+
+| Longest checkout at each loss, ms | `af828e4` | `b2c9046` |
+|---|---|---|
+| Core-seconds withheld, beside about 1,500 used | 575; 1308; 444 | 476; 792; 101 |
+| `--load 0.85`: frozen; cut off; killed | none; none; 966 690 942 | 902 495 8244; none; 834 549 1764 |
+| `--rate 3000`: frozen; cut off; killed | 766 980 14659; none; 4777 9705 9635 | 5903 12828 12428; 3746 11630 17720; 4606 3354 606 |
+| Beside those: cut off; killed; frozen | 954 1279 13652; none; 4207 11018 11095 | 5038 10918 10732; 3998 11222 18775; 934 543 324 |
+| 16 shards at `--rate 1700`, one zone killed | none; none; none | none; none; 3363 |
+
+The last sale's return took 14,152 ms. The last sound comparison at equal rates is [that of `1d4984f`](#with-the-shared-verdict-and-the-prepared-promotion).
+
 ### Losses beside the first working version
 
     zoneproof dev bench --only zone-pause,zone-kill --side zoneproof --shards 4 --rate 3000 --cores 6 --duration 2s --repeats 1
