@@ -105,7 +105,7 @@ Each build ran its own sale. The host withheld at most 2.2 core-seconds of a run
 
 ### Losses with 16 shards
 
-These had `--shards 16`, and still two cores for each zone. **We gave each sale 125 s, which was too little for either build.** The first round gave no figure, and the new build's killed zones gave none at all.
+These had `--shards 16`, and still two cores for each zone. **We gave each sale 125 s, which was too little for either build.** The first round gave no figure, and the new build's killed zones gave none at all. [At a fixed rate](#at-equal-rates) they ended in time.
 A star marks a sale that was stopped after it had reported its stalls, and perhaps before its last check. No connection broke in those that reported, and no commit got 08007.
 
 | Longest checkout, ms; second and third rounds | `af828e4` | `b2c9046` |
@@ -120,7 +120,7 @@ A star marks a sale that was stopped after it had reported its stalls, and perha
 
 ### At 85%, and at equal rates: a spoilt series
 
-**The host withheld so much CPU that these runs compare nothing,** and they were not repeated. They show only that a starved cluster falls behind by tens of seconds. Each round had other kinds of loss, and each sale 100 s.
+**The host withheld so much CPU that these runs compare nothing,** and those at 85% were not repeated. They show only that a starved cluster falls behind by tens of seconds. Each round had other kinds of loss, and each sale 100 s.
 "None" marks one that gave no figure in that time. No connection broke in the others, no commit got 08007, and their checks passed.
 
 | Longest checkout at each loss, ms | `af828e4` | `b2c9046` |
@@ -131,7 +131,33 @@ A star marks a sale that was stopped after it had reported its stalls, and perha
 | Beside those: cut off; killed; frozen | 954 1279 13652; none; 4207 11018 11095 | 5038 10918 10732; 3998 11222 18775; 934 543 324 |
 | 16 shards at `--rate 1700`, one zone killed | none; none; none | none; none; 3363 |
 
-The last sale's return took 14,152 ms. The last sound comparison at equal rates is [that of `1d4984f`](#with-the-shared-verdict-and-the-prepared-promotion).
+The last sale's return took 14,152 ms. The next series replaces those at equal rates.
+
+### At equal rates
+
+    scripts/time-stalls '' '--only killed --shards 16 --rate 1600' '--only frozen --shards 16 --rate 1600' '--only killed --rate 3000' '--only frozen --rate 3000'
+
+A fixed rate skips the search for capacity. **No sale hung:** each run ended in 102 to 117 s, which leaves little of 125 s for a search. No connection broke in the sales that reported, and no commit got 08007.
+One sale of `af828e4` failed and gave no figure: its audit of the change stream could not log in (28P01). That was not traced.
+
+| Longest checkout, ms | `af828e4` | `7e87071` |
+|---|---|---|
+| Core-seconds withheld | 11.4; 1.6; 5.1 | 48.6; 2.6; 1.4 |
+| Core-seconds used | 1913; 1166; 1650 | 1728; 1649; 1574 |
+| 4 shards at 3,000 a second, frozen | 608 866 1029; 720 503 662; 732 555 962 | 366 285 748; 454 380 376; 342 364 443 |
+| Its return | 348 223 374; 342 243 270; 273 231 435 | 349 279 207; 223 152 182; 202 137 159 |
+| Between faults | 233 103 88; 89 114 65; 110 85 90 | 81 131 132; 119 96 77; 111 66 56 |
+| Killed | 637 807 765; 748 606 727; 697 658 603 | 396 274 559; 368 485 391; 479 306 350 |
+| Its return | 2424 346 477; 562 383 305; 295 441 409 | 479 205 161; 499 454 155; 241 236 364 |
+| Between faults | 140 2037 188; 146 291 223; 147 81 112 | 95 87 155; 58 433 276; 68 118 162 |
+| 16 shards at 1,600 a second, frozen | 2030 1039 1359; failed; 1097 864 640 | 1223 1185 665; 616 561 586; 552 499 533 |
+| Its return | 588 661 353; failed; 361 368 311 | 287 237 322; 212 264 267; 179 161 184 |
+| Between faults | 89 105 122; failed; 520 81 76 | 255 174 89; 244 53 46; 490 70 44 |
+| Killed | 2565 3926 2346; 1496 1228 1858; 1558 1202 1157 | 938 2438 3284; 1331 1274 912; 440 507 1025 |
+| Its return | 2573 3231 2511; 410 1066 310; 1074 197 715 | 634 2367 3602; 249 336 206; 181 755 562 |
+| Between faults | 827 137 115; 170 167 58; 320 85 53 | 782 105 107; 192 54 113; 213 60 71 |
+
+Each build's worst stalls came in its first run, from which the host withheld most. The new build's worst return with 16 shards is longer than the old one's.
 
 ### Losses beside the first working version
 
