@@ -12,12 +12,12 @@ import (
 // Version is the number that ends a Purpose.
 type Version int
 
-// previous has what the previous release calls a purpose, if that differs. An upgrade
+// previous has what release 0.4.0 calls a purpose, if that differs. An upgrade
 // runs two releases side by side, so an endpoint speaks those versions too.
-var previous = map[Purpose][]string{Queries: {"zoneproof-queries/5"}}
+var previous = map[Purpose][]string{}
 
 // ErrTooOld says that a node knows none of this release's versions of Queries.
-var ErrTooOld = errors.New("it runs a release before 0.3.1: upgrade the cluster to 0.3.1 first, or stop all of it and then start this release")
+var ErrTooOld = errors.New("it runs a release before 0.4.0: upgrade the cluster to 0.4.0 first, or stop all of it and then start this release")
 
 // isUnspoken reports whether a handshake failed for want of a common version. Package tls doesn't export a peer's alert.
 func isUnspoken(err error) bool {

@@ -34,8 +34,8 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 		want          link.Version
 	}{
 		{next, next, 100}, {next, link.Queries, current}, {link.Queries, next, current},
-		{link.Queries, "zoneproof-queries/5", 5}, {"zoneproof-queries/5", link.Queries, 5},
-		{link.Queries, "zoneproof-queries/4", 0}, {link.Queries, "zoneproof-queries/3", 0},
+		{link.Queries, "zoneproof-queries/6", 6}, {"zoneproof-queries/6", link.Queries, 6},
+		{link.Queries, "zoneproof-queries/5", 0}, {"zoneproof-queries/5", link.Queries, 0},
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

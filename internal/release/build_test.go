@@ -34,6 +34,7 @@ var releases = []release{
 	{"0.2.0", "db2dfe5c6ad4bb3128ed7eb20fd926e927616ad3", 3},
 	{"0.3.0", "a36dd9d60fe308a8d6d99e0a4044d689725af3a9", 4},
 	{"0.3.1", "af828e42a11dbfe481feb482364b0c458b467b4b", 5},
+	{"0.4.0", "e48385d066d4223dc99bd0f160d80470901e3e25", 6},
 }
 
 func (r release) script() string { return filepath.Join("testdata", r.name+".sql") }

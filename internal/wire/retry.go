@@ -4,12 +4,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"zoneproof/internal/link"
 )
-
-// RetryVersion is the first that has a Retry.
-const RetryVersion link.Version = 6
 
 // Retry tells a node that a transaction has just failed with 40001, so that its retry can keep its place in the
 // queue, whichever router that comes through. It has no ID, and gets no answer.

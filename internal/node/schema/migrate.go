@@ -20,7 +20,7 @@ import (
 // Revision numbers this release's SQL. Raise it with the first change to that
 // after a release. The previous release must still be able to lead a shard that
 // has it, so keep what that one calls and reads.
-const Revision = 6
+const Revision = 7
 
 // Founding and migrating run the same files, in one transaction and in this order:
 //
@@ -96,7 +96,7 @@ func Migrated(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 }
 
 // ErrTooOld says that a shard's primary is of a release that this one does not run beside.
-var ErrTooOld = errors.New("the shard's primary is older than release 0.3.1: upgrade to that first, or stop the whole cluster and start this release")
+var ErrTooOld = errors.New("the shard's primary is older than release 0.4.0: upgrade to that first, or stop the whole cluster and start this release")
 
 // RequirePrevious returns ErrTooOld unless the previous release has migrated a shard.
 func RequirePrevious(ctx context.Context, conn *pgconn.PgConn) error {

@@ -5,7 +5,6 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/schema"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -28,12 +27,6 @@ func (s *Server) publishLocked() {
 		status.Revision = schema.Revision
 	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
-	for p := range s.peers {
-		if !p.conn.Speaks(wire.NotifyVersion) {
-			status.OldRouter = status.OldRouter || topology.IsRouterName(p.name)
-			status.OldControl = status.OldControl || topology.IsControlName(p.name)
-		}
-	}
 	if now.Primary != nil {
 		status.DoubtsMap, status.AwaitsMap = s.announced.Doubted, s.announced.Waits
 		status.Unindexed = s.indexes.unindexed(now)

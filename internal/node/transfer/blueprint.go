@@ -23,7 +23,7 @@ var errEnough = errors.New("no more rows fit")
 
 // drawBlueprint needs DDL to be kept out already.
 func (s *session) drawBlueprint(ctx context.Context, node JoinNode) (*wire.Blueprint, error) {
-	facts, err := s.first(ctx, `SELECT zoneproof.script_of_roles(), zoneproof.script_of_owners(), zoneproof.script_of_places(),
+	facts, err := s.first(ctx, `SELECT zoneproof.script_of_site(), zoneproof.script_of_owners(), zoneproof.script_of_places(),
 		zoneproof.script_of_dropped_defaults(), zoneproof.script_of_chosen_names(), json_build_object('Bodies', zoneproof.numbered_bodies(),
 			'Omit', (SELECT json_object_agg(oids, true) FROM zoneproof.undumped), 'Ranks', (SELECT json_object_agg(oids, rank) FROM zoneproof.ranks_in_dump))`)
 	if err != nil {

@@ -118,7 +118,7 @@ func (f *Fleet) Primary(ctx context.Context, shard int, t *Ticket) (*Stream, err
 // can move a session off a lost zone before this router has given up a primary there.
 func (f *Fleet) ExpectRetry(shard int, retry *wire.Retry) {
 	for _, l := range f.shard(shard).view.Load().links {
-		if l != nil && l.conn.Speaks(wire.RetryVersion) {
+		if l != nil {
 			l.conn.Send(wire.KindCall, wire.Call{Retry: retry})
 		}
 	}

@@ -182,7 +182,7 @@ func (z *ZoneWatch) tell(except topology.Zone) {
 	report := wire.Silence{Zone: z.Silent()}
 	for zone, links := range z.links {
 		for _, l := range links {
-			if topology.Zone(zone) != except && l.conn.Speaks(wire.SilenceVersion) {
+			if topology.Zone(zone) != except {
 				l.conn.Send(wire.KindSilence, report)
 			}
 		}

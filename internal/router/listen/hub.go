@@ -5,7 +5,6 @@
 package listen
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,7 +35,6 @@ type Shards interface {
 type View interface {
 	Map() *owners.Map
 	LatestVouch(shard int) uint64
-	HasOldRouter() bool
 }
 
 // cursor is a position, which means nothing after a later vouch.
@@ -241,25 +239,10 @@ func (h *Hub) checkVouch(s *stream) {
 	}
 }
 
-// checkRouters ends every listener beside a router of release 0.3.1, through which code can commit a NOTIFY that is in no WAL.
-func (h *Hub) checkRouters() {
-	if !h.view.HasOldRouter() {
-		return
-	}
-	for l := range h.listeners {
-		for shard := range l.places {
-			h.detach(l, shard)
-		}
-		l.lost = cmp.Or(l.lost, errOldRouter)
-		l.wake()
-	}
-}
-
 // watch follows the shards that are added, and has idle sessions leave their positions with their doors.
 func (h *Hub) watch(ctx context.Context) {
 	for shards, refreshed := 0, time.Now(); chans.Sleep(ctx, lookEvery); {
 		h.mu.Lock()
-		h.checkRouters()
 		for _, streams := range h.streams {
 			for _, s := range slices.Clone(streams) {
 				h.checkVouch(s)

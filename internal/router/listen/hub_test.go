@@ -33,7 +33,6 @@ func at(commit uint64) changes.Position { return changes.Reached(wal.LSN(8 * (co
 
 func (s *shard) Map() *owners.Map       { return s.owners }
 func (s *shard) LatestVouch(int) uint64 { return s.vouch.Load() }
-func (s *shard) HasOldRouter() bool     { return false }
 
 func (s *shard) Present(context.Context, int) (changes.Position, error) {
 	return at(s.commits.Load()), nil

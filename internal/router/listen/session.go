@@ -22,11 +22,7 @@ import (
 // maxChannels bounds one session's, which a door keeps.
 const maxChannels = 10_000
 
-var (
-	errVouched   = errors.New("it has been vouched for")
-	errOldRouter = errors.New("a router of release 0.3.1 is running")
-	errUpgrading = pgmsg.Unsupported("LISTEN is not supported until every router has been upgraded", "Finish the upgrade.")
-)
+var errVouched = errors.New("it has been vouched for")
 
 // Change is a LISTEN, or an UNLISTEN whose empty channel stands for all.
 type Change struct {
@@ -91,9 +87,6 @@ func (s *Session) Prepare(ctx context.Context, all []Change) error {
 	}
 	if len(next) > maxChannels {
 		return pgmsg.PastLimit("channels that one session listens to", maxChannels, "Use fewer channels, and tell events apart by their payloads.")
-	}
-	if present != nil && s.hub.view.HasOldRouter() {
-		return errUpgrading
 	}
 	if err := s.hub.findPresent(ctx, present); err != nil {
 		return err

@@ -103,11 +103,8 @@ func (j *joining) check(ctx context.Context) error {
 
 // begin has each shard look for obstacles. No DDL can make another until the join is over.
 func (j *joining) begin(ctx context.Context) error {
-	switch {
-	case !j.again && !j.fleet.ReachesAll():
+	if !j.again && !j.fleet.ReachesAll() {
 		return errAbsent
-	case j.shard == 1 && (j.fleet.HasOldNode() || j.fleet.HasOldRouter()):
-		return lastingError("a cluster of one shard gets a second only once every node and router runs this release: finish the upgrade, and close the connections that keep a replaced router running")
 	}
 	begun, err := j.tellAll(ctx, wire.JoinCall{Op: wire.BeginJoin})
 	switch {

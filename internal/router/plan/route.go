@@ -111,8 +111,8 @@ type placement struct {
 	fromQuery *FromQuery
 	// reindexes is for ReindexesConcurrently.
 	reindexes bool
-	// settingsChange is for ChangesStoredSettings.
-	settingsChange SettingsChange
+	// changesSettings is for ChangesStoredSettings.
+	changesSettings bool
 	// revives is for Revives, and needsIndex for BeyondFirstShard.
 	revives    string
 	needsIndex bool

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -17,17 +16,8 @@ const storedSettings = "pg_db_role_setting"
 
 var errStoringInCode = sqlerr.Unsupported("ALTER ROLE or ALTER DATABASE SET in a function or a DO block", "Send it as a statement of its own.")
 
-// SettingsChange is what such a statement does.
-type SettingsChange uint8
-
-// The zero value is for all other statements.
-const (
-	StoresSetting SettingsChange = iota + 1
-	RemovesSettings
-)
-
-// ChangesStoredSettings says what the statement does to them.
-func (p *Plan) ChangesStoredSettings() SettingsChange { return p.placement.settingsChange }
+// ChangesStoredSettings says that the statement stores or removes one, or a role's limit.
+func (p *Plan) ChangesStoredSettings() bool { return p.placement.changesSettings }
 
 // planStoredSetting returns nil, and no error, for any other statement. It refuses what a SET could not do.
 func planStoredSetting(stmt proto.Message) (*Plan, error) {
@@ -36,20 +26,21 @@ func planStoredSetting(stmt proto.Message) (*Plan, error) {
 		return planRoleLimits(stmt)
 	}
 	set, err := planSet(alter.GetSetstmt())
-	p := ddlPlan()
 	switch {
 	case err != nil:
 		return nil, err
 	case strings.Contains(set.Name, "."): // whether that is allowed depends on the libraries that each backend has loaded
 		return nil, sqlerr.Unsupported("storing a custom setting, or an extension's,", "Use SET, or options in the connection's URL.")
-	case set.Kind == Set:
-		p.placement.settingsChange = StoresSetting
-	case set.Kind == Reset, set.Kind == ResetAll:
-		p.placement.settingsChange = RemovesSettings
-	default:
+	case set.Kind != Set && set.Kind != Reset && set.Kind != ResetAll:
 		return nil, sqlerr.Unsupported("storing a transaction's mode", "Store default_transaction_isolation or its like.")
 	}
-	return p, nil
+	return settingsPlan(), nil
+}
+
+func settingsPlan() *Plan {
+	p := ddlPlan()
+	p.placement.changesSettings = true
+	return p
 }
 
 // planRoleLimits is for a statement that has CONNECTION LIMIT or VALID UNTIL, which are stored as settings are.
@@ -61,23 +52,15 @@ func planRoleLimits(stmt proto.Message) (*Plan, error) {
 	case *pg.AlterRoleStmt:
 		options = role.GetOptions()
 	}
-	var change SettingsChange
+	var p *Plan
 	for _, option := range options {
-		name, value := option.GetDefElem().GetDefname(), option.GetDefElem().GetArg()
-		switch until := value.GetString_().GetSval(); {
-		case name == "validUntil" && timeword.InCode(pgsql.Literal(until)):
+		switch name := option.GetDefElem().GetDefname(); {
+		case name == "validUntil" && timeword.InCode(pgsql.Literal(option.GetDefElem().GetArg().GetString_().GetSval())):
 			return nil, ErrTimeWord
-		case name == "validUntil" && until != "infinity", name == "connectionlimit" && value.GetInteger().GetIval() != -1:
-			change = StoresSetting
 		case name == "validUntil", name == "connectionlimit":
-			change = cmp.Or(change, RemovesSettings)
+			p = settingsPlan()
 		}
 	}
-	if change == 0 {
-		return nil, nil
-	}
-	p := ddlPlan()
-	p.placement.settingsChange = change
 	return p, nil
 }
 

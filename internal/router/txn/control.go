@@ -110,10 +110,12 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 	case plan.ResetAll:
 		return co.Config.ResetAll()
 	case plan.Listen, plan.Unlisten:
-		return co.changeChannels(listen.Change{Channel: p.Name, Listens: p.Kind == plan.Listen})
+		co.changeChannels(listen.Change{Channel: p.Name, Listens: p.Kind == plan.Listen})
+		return nil
 	case plan.Discard:
 		co.Locks.Free()
-		if err := cmp.Or(co.changeChannels(listen.Change{}), co.Config.ResetAll(), co.Config.ResetRole()); err != nil {
+		co.changeChannels(listen.Change{})
+		if err := cmp.Or(co.Config.ResetAll(), co.Config.ResetRole()); err != nil {
 			return err
 		}
 		return co.Commit()

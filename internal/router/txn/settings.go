@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
@@ -42,20 +41,6 @@ func (s *State) storedSettings() (stored []wire.Setting) {
 		}
 	}
 	return stored
-}
-
-// firstStoringSettings is the first revision of the shards' SQL that stores any.
-const firstStoringSettings = 6
-
-var errCannotStoreSettings = pgmsg.Unsupported("storing a setting or a role's limit is not supported until every router, node and control plane has been upgraded", "Finish the upgrade.")
-
-// MayStoreSettings fails beside release 0.3.1, whose nodes leave them out of the catalog, whose routers apply none,
-// and whose control plane would let a rollback pass them.
-func (s *State) MayStoreSettings() error {
-	if s.Catalog().Revision < firstStoringSettings || s.View.HasOldProcess(firstStoringSettings) {
-		return errCannotStoreSettings
-	}
-	return nil
 }
 
 // ReadBack makes the session's own what the last statement has done to settings on one shard.

@@ -29,7 +29,6 @@ type View interface {
 	LatestCatalog(ctx context.Context) *catalog.Catalog
 	Shard(index int) fleet.Shard
 	Unmigrated(revision int) bool
-	HasOldProcess(revision int) bool
 }
 
 // State is what one PostgreSQL backend would know of its client.

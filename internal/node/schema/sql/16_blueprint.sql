@@ -15,7 +15,7 @@ CREATE OR REPLACE VIEW zoneproof.ranks_in_dump (oids, rank) AS
 SELECT concat('pg_class'::regclass::oid, ' ', indexrelid), indexrelid::bigint FROM pg_index WHERE indexrelid >= 16384
 UNION ALL SELECT concat(tableoid, ' ', oid), conindid::bigint FROM pg_constraint WHERE oid >= 16384 AND contype IN ('p', 'u', 'x');
 
-CREATE OR REPLACE FUNCTION zoneproof.script_of_roles() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.script_of_site() RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN concat(
@@ -44,10 +44,10 @@ BEGIN
         FROM zoneproof.role_limits));
 END $$;
 
--- The previous release calls this in its place. After a rollback, that founds the new shard with its own revision, so the script first migrates it.
-CREATE OR REPLACE FUNCTION zoneproof.script_of_site() RETURNS text STABLE
+-- Release 0.4.0 calls this in its place. After a rollback, that founds the new shard with its own revision, so the script first migrates it.
+CREATE OR REPLACE FUNCTION zoneproof.script_of_roles() RETURNS text STABLE
 RETURN concat((SELECT format('DO %L; COMMIT; BEGIN; SELECT zoneproof.require_unjoined();',
-    format('BEGIN IF (SELECT max(number) FROM zoneproof.revisions) < %s THEN EXECUTE %L; END IF; END', revision, script)) FROM zoneproof.last_migration), zoneproof.script_of_roles());
+    format('BEGIN IF (SELECT max(number) FROM zoneproof.revisions) < %s THEN EXECUTE %L; END IF; END', revision, script)) FROM zoneproof.last_migration), zoneproof.script_of_site());
 
 -- PostgreSQL records no dependency on a predefined role.
 CREATE OR REPLACE VIEW zoneproof.owned AS
@@ -143,4 +143,4 @@ BEGIN
         GROUP BY 1) AS digests (name, digest));
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.script_of_site, zoneproof.script_of_roles, zoneproof.script_of_owners, zoneproof.script_of_places, zoneproof.replace_comments, zoneproof.digest_catalog FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.script_of_roles, zoneproof.script_of_site, zoneproof.script_of_owners, zoneproof.script_of_places, zoneproof.replace_comments, zoneproof.digest_catalog FROM PUBLIC;

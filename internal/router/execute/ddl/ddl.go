@@ -32,7 +32,7 @@ func (s Runner) run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 		return s.runLogged(p.Logged(), steps[0])
 	case p.FromQuery() != nil:
 		return s.createFromQuery(p.FromQuery(), steps[0])
-	case p.ChangesStoredSettings() != 0:
+	case p.ChangesStoredSettings():
 		return s.storeSettings(p, at, steps)
 	case p.StartIndex != "":
 		return s.buildIndex(p, at, steps)

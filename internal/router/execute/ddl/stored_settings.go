@@ -8,10 +8,5 @@ import (
 
 // storeSettings runs a statement for which the shards must first put the stored settings and limits in PostgreSQL's catalogs.
 func (s Runner) storeSettings(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
-	if p.ChangesStoredSettings() == plan.StoresSetting {
-		if err := s.MayStoreSettings(); err != nil {
-			return err
-		}
-	}
 	return s.WithSetting("zoneproof.stores_settings", "on", func() error { return s.spread(p, at, steps) })
 }

@@ -58,9 +58,6 @@ func (v *View) Shard(int) fleet.Shard { return fleet.Shard{Admitting: true} }
 // Unmigrated finds no such shard.
 func (v *View) Unmigrated(int) bool { return false }
 
-// HasOldProcess finds none.
-func (v *View) HasOldProcess(int) bool { return false }
-
 // KeyOn returns the smallest key of t that is on a shard.
 func (v *View) KeyOn(shard int) (key int64) {
 	for v.Owners.ShardOf(topology.HashInteger(key)) != shard {
