@@ -131,22 +131,9 @@ func TestUpgradeHaltsOnABadImage(t *testing.T) {
 	require.ErrorContains(t, err, "its binary does not run on this machine")
 	assert.Zero(t, changed())
 
-	conn, err := pgconn.Connect(t.Context(), f.URLs[a])
-	require.NoError(t, err)
-	require.NoError(t, conn.Exec(t.Context(), "ALTER DATABASE zoneproof SET work_mem = '6MB'").Close())
-	f.await("the control plane to have read that", func() error {
-		kept, err := os.ReadFile(filepath.Join(f.Home("control:0").Data(), "catalog.json"))
-		return unless(strings.Contains(string(kept), "6MB"), "%v", err)
-	})
 	_, err = f.operate("upgrade", "--image", f.push("earlier", "#!/bin/sh\necho zoneproof version 0.3.1\n"))
-	require.ErrorContains(t, err, "first run: ALTER DATABASE zoneproof RESET ALL")
+	require.ErrorContains(t, err, "release 0.3.1, which does not run beside this one")
 	assert.Zero(t, changed())
-	require.NoError(t, conn.Exec(t.Context(), "ALTER DATABASE zoneproof RESET ALL").Close())
-	require.NoError(t, conn.Close(t.Context()))
-	f.await("it to have read that too", func() error { // the images of a build that is not released yet may have the same number
-		kept, err := os.ReadFile(filepath.Join(f.Home("control:0").Data(), "catalog.json"))
-		return unless(err == nil && !strings.Contains(string(kept), "6MB"), "%v", err)
-	})
 
 	_, err = f.operate("upgrade", "--image", f.repository+":crashing")
 	require.ErrorContains(t, err, "keeps ending on the new image")

@@ -35,7 +35,7 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 	}{
 		{next, next, 100}, {next, link.Queries, current}, {link.Queries, next, current},
 		{link.Queries, "zoneproof-queries/6", 6}, {"zoneproof-queries/6", link.Queries, 6},
-		{link.Queries, "zoneproof-queries/5", 0}, {"zoneproof-queries/5", link.Queries, 0},
+		{link.Queries, "zoneproof-queries/5", 0}, {link.Queries, "zoneproof-queries/4", 0},
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

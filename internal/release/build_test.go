@@ -37,6 +37,22 @@ var releases = []release{
 	{"0.4.0", "e48385d066d4223dc99bd0f160d80470901e3e25", 6},
 }
 
+// previous is the release that this build runs beside.
+func previous() release { return releases[len(releases)-1] }
+
+func named(name string) release {
+	return releases[slices.IndexFunc(releases, func(r release) bool { return r.name == name })]
+}
+
+// Only the newest heading may lack a commit, so the first change after a release has to list that.
+func TestEveryEarlierReleaseIsTested(t *testing.T) {
+	headings := captures(`(?m)^## (\d\S+)`, texts(t, tree, "CHANGELOG.md")["CHANGELOG.md"])
+	for _, name := range headings[1:] {
+		require.True(t, slices.ContainsFunc(releases, func(r release) bool { return r.name == name }), "releases lacks %s", name)
+	}
+	require.Contains(t, []int{schema.Revision - 1, schema.Revision}, previous().revision)
+}
+
 func (r release) script() string { return filepath.Join("testdata", r.name+".sql") }
 
 func requireHistory(t *testing.T) {
@@ -55,7 +71,7 @@ func eachUpgradable(t *testing.T, test func(*testing.T, release)) {
 
 // candidates are the releases. With -written-by they include the changelog's newest, which can't be listed before it has a commit.
 func candidates(t *testing.T) []release {
-	if newest := newestRelease(t); *writtenBy != "" && newest != releases[len(releases)-1].name {
+	if newest := newestRelease(t); *writtenBy != "" && newest != previous().name {
 		return append(slices.Clone(releases), release{name: newest, revision: schema.Revision})
 	}
 	return releases

@@ -19,7 +19,7 @@ import (
 func TestTheReleaseTakesOverFromAnUpgradedPrimaryThatReadsItsData(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	u := newUpgrade(t, binaryOf(t, releases[len(releases)-1].commit))
+	u := newUpgrade(t, binaryOf(t, previous().commit))
 	u.up("--shards=2", "--services=false")
 	u.insist("CREATE TABLE notes ()")
 	u.restartOnly("node:0a", devtest.Binary(t))

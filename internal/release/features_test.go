@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/control/controltest"
@@ -19,12 +18,13 @@ import (
 	"zoneproof/internal/pgsql"
 )
 
-func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
+// The cluster begins on 0.3.1, and so has definitions that later releases would refuse.
+func TestFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	previous, current := binaryOf(t, releases[len(releases)-1].commit), devtest.Binary(t)
+	released, current := binaryOf(t, previous().commit), devtest.Binary(t)
 	backups, dump := t.TempDir(), filepath.Join(t.TempDir(), "dump.sql")
-	u := newUpgrade(t, previous)
+	u := newUpgrade(t, binaryOf(t, named("0.3.1").commit))
 	u.up("--shards", strconv.Itoa(shards), "--backups", backups)
 	u.operate("drills", "pause")
 	const wake = "CREATE OR REPLACE FUNCTION wake() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "
@@ -37,59 +37,53 @@ func TestNewFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.insist("CREATE TABLE numbered (object oid CHECK (object < 100000))") // this release would refuse that
 	require.Equal(t, []string{"wake()"}, u.query(changelogsQuery(t)))
 
+	t.Log("the previous release uses its features")
+	u.down()
+	u.install(released)
+	u.up("--shards", strconv.Itoa(shards))
+	u.requireRefused("INSERT INTO jobs VALUES (2, 2)")
+	u.insist(wake + "PERFORM pg_notify('jobs', new.k::text); RETURN NULL; END $$")
+	u.insist("CREATE TABLE halls AS SELECT generate_series(1, 3) AS id")
+	u.insist("CREATE MATERIALIZED VIEW open_halls AS TABLE halls")
+	u.insist("CREATE EXTENSION bloom; CREATE INDEX ON jobs USING bloom (payer)")
+	u.insist("SELECT zoneproof.global_index('jobs', 'payer', async => true)")
+	u.insist(storeSetting)
+
 	t.Log("only shard 0 is migrated")
 	u.restartOnly("node:0a", current)
 	u.awaitWhole()
 	u.restartOnly("router:0", current)
 	u.reconnect(0)
-	u.requireRefused(storeSetting, "SET ROLE clerk", "INSERT INTO jobs VALUES (2, 2)")
+	u.requireStoredSetting()
+	u.insist("SET ROLE clerk; RESET ROLE")
+	u.requireJobHeard(2)
 
 	t.Log("new primaries, beside old routers")
 	u.restart("a", current)
 	u.lead(0, "a")
 	u.lead(1, "a")
-	u.connect(1)
-	u.insist(wake + "PERFORM pg_notify('jobs', new.k::text); RETURN NULL; END $$")
-	u.reconnect(0)
-	u.insist("SET ROLE clerk; RESET ROLE")
-	u.requireRefused("LISTEN jobs", storeSetting, "ALTER ROLE clerk VALID UNTIL '2100-01-01'")
+	for router := range 2 {
+		u.reconnect(router)
+		u.insist("SET ROLE clerk; RESET ROLE")
+		u.insist("ALTER ROLE clerk VALID UNTIL '2100-01-01'")
+	}
+	u.requireJobHeard(3)
 
 	t.Log("upgraded")
 	u.restart("b", current)
 	u.restart("c", current)
 	u.awaitWhole()
-	u.connect(0)
-	u.insist("CREATE TABLE halls AS SELECT generate_series(1, 3) AS id")
-	u.insist("CREATE MATERIALIZED VIEW open_halls AS TABLE halls")
-	u.insist("CREATE EXTENSION bloom; CREATE INDEX ON jobs USING bloom (payer)")
-	u.insist("SELECT zoneproof.global_index('jobs', 'payer', async => true)")
-	listener := u.requireJobHeard(2)
-
-	t.Log("the old control plane would roll back past a setting")
-	require.Eventually(t, u.controlSeesAll, controltest.Patience, 100*time.Millisecond)
-	require.EventuallyWithT(t, func(t *assert.CollectT) { // a router hears of its links a moment later
-		_, err := u.conn.Exec(u.t.Context(), "BEGIN; "+storeSetting)
-		assert.Equal(t, "0A000", pgsql.State(err))
-		_, err = u.conn.Exec(u.t.Context(), "ROLLBACK")
-		assert.NoError(t, err)
-	}, controltest.Patience, 50*time.Millisecond)
-	u.restartOnly("control", current)
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		_, err := u.conn.Exec(u.t.Context(), storeSetting)
-		assert.NoError(t, err)
-	}, controltest.Patience, 50*time.Millisecond)
+	u.requireJobHeard(4)
 	u.requireStoredSetting()
 
-	t.Log("rolled back by hand, which keeps the setting for the next upgrade")
-	u.restartOnly("router:1", previous)
-	_, err := hear(t, listener)
-	require.Equal(t, "72000", pgsql.State(err), err)
+	t.Log("rolled back")
 	for _, zone := range []string{"a", "b", "c"} {
-		u.restart(zone, previous)
+		u.restart(zone, released)
 	}
 	u.awaitWhole()
 	u.reconnect(0)
-	u.insist("INSERT INTO jobs SELECT n, n FROM generate_series(3, 10) n")
+	u.requireStoredSetting()
+	u.insist("INSERT INTO jobs SELECT n, n FROM generate_series(5, 10) n")
 	u.requireJobsAndHalls(10)
 	awaitRestorable(t, backups, shards, time.Now())
 	u.down()
@@ -146,21 +140,16 @@ func (c *cluster) requireRefused(statements ...string) {
 	}
 }
 
-// requireJobHeard returns a connection that still listens.
-func (c *cluster) requireJobHeard(job int) *pgx.Conn {
+func (c *cluster) requireJobHeard(job int) {
 	c.connect(0)
 	listener := c.conn
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) { // an old router counts for a moment after it has gone
-		_, err := listener.Exec(c.t.Context(), "LISTEN jobs")
-		assert.NoError(t, err)
-	}, controltest.Patience, 50*time.Millisecond)
+	c.insist("LISTEN jobs")
 	c.connect(0)
 	c.insist(fmt.Sprintf("INSERT INTO jobs VALUES (%d, %[1]d)", job))
 	heard, err := hear(c.t, listener)
 	require.NoError(c.t, err)
 	require.Equal(c.t, strconv.Itoa(job), heard)
 	c.requireJobsAndHalls(job)
-	return listener
 }
 
 func (c *cluster) requireJobsAndHalls(jobs int) {

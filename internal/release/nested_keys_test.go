@@ -12,12 +12,11 @@ import (
 
 func TestAMigratedTableRefusesAKeyThatWouldReadAsAnother(t *testing.T) {
 	t.Parallel()
-	eachSince(t, 5, func(t *testing.T, r release) {
-		conn := foundedBy(t, r).Conn(t, postgres.Superuser)
-		pgtest.Query(t, conn, `BEGIN; SET LOCAL event_triggers = off; CREATE TABLE public.lists (k int[] PRIMARY KEY);
+	requireHistory(t)
+	conn := foundedBy(t, named("0.3.1")).Conn(t, postgres.Superuser) // later ones guard a table as it is made
+	pgtest.Query(t, conn, `BEGIN; SET LOCAL event_triggers = off; CREATE TABLE public.lists (k int[] PRIMARY KEY);
 			INSERT INTO zoneproof.placements (relid) VALUES ('public.lists'::regclass); INSERT INTO public.lists VALUES ('[0:0]={1}'); COMMIT`)
-		require.NoError(t, schema.Migrate(t.Context(), conn))
-		require.ErrorContains(t, conn.Exec(t.Context(), "INSERT INTO public.lists VALUES ('[0:0]={2}')").Close(), "has no exact form")
-		pgtest.Query(t, conn, "UPDATE public.lists SET k = '{1}'")
-	})
+	require.NoError(t, schema.Migrate(t.Context(), conn))
+	require.ErrorContains(t, conn.Exec(t.Context(), "INSERT INTO public.lists VALUES ('[0:0]={2}')").Close(), "has no exact form")
+	pgtest.Query(t, conn, "UPDATE public.lists SET k = '{1}'")
 }

@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/pgsql"
 )
 
-func TestARollbackClosesListenersAndShowsConsumersNoNotification(t *testing.T) {
+func TestListenersAndConsumersCarryOnThroughARollback(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	previous := binaryOf(t, releases[len(releases)-1].commit)
+	released := binaryOf(t, previous().commit)
 	u := newUpgrade(t, devtest.Binary(t))
 	u.up()
 	u.operate("drills", "pause")
@@ -24,23 +23,26 @@ func TestARollbackClosesListenersAndShowsConsumersNoNotification(t *testing.T) {
 	u.connect(2)
 	u.insist("CREATE TABLE fares (price int)")
 
-	u.restartOnly("node:0a", previous)
+	u.restartOnly("node:0a", released)
 	u.insist("INSERT INTO fares VALUES (1); NOTIFY sold, 'beside an old replica'")
-	heard, err := hear(t, listener)
-	require.NoError(t, err)
-	require.Equal(t, "beside an old replica", heard)
+	requireHeard := func(payload string) {
+		heard, err := hear(t, listener)
+		require.NoError(t, err)
+		require.Equal(t, payload, heard)
+	}
+	requireHeard("beside an old replica")
 
 	u.lead(0, "a")
 	u.insist("INSERT INTO fares VALUES (2); NOTIFY sold, 'through an old decoder'")
 	u.stream(0, 2)
+	requireHeard("through an old decoder")
 	u.lead(0, "c")
-	u.insist("NOTIFY sold, 'after a gap'; INSERT INTO fares VALUES (3)")
-	_, err = hear(t, listener)
-	require.Equal(t, "72000", pgsql.State(err), err)
+	u.insist("NOTIFY sold, 'afterwards'; INSERT INTO fares VALUES (3)")
+	requireHeard("afterwards")
 
 	before := u.stream(0, 3)
 	require.Equal(t, 4, strings.Count(before, "\n"), before)
-	u.restart("c", previous)
+	u.restart("c", released)
 	u.awaitWhole()
 	u.connect(2)
 	require.Equal(t, before, u.stream(0, 3))

@@ -12,7 +12,7 @@ import (
 func TestAShardJoinsAfterARollback(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	previous := binaryOf(t, releases[len(releases)-1].commit)
+	released := binaryOf(t, previous().commit)
 	u := newUpgrade(t, devtest.Binary(t))
 	u.up()
 	u.connect(0)
@@ -20,7 +20,7 @@ func TestAShardJoinsAfterARollback(t *testing.T) {
 	u.query("ALTER TABLE claims ADD code text UNIQUE")
 	u.query("INSERT INTO claims SELECT k, k, k, k FROM generate_series(1, 10) k")
 	for _, zone := range []string{"a", "b", "c"} {
-		u.restart(zone, previous)
+		u.restart(zone, released)
 	}
 	u.awaitWhole()
 	output, err := exec.CommandContext(t.Context(), u.binary, "dev", "add-shard", "--dir", u.dir).CombinedOutput()

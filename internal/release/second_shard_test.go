@@ -9,10 +9,11 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 )
 
-func TestThePreviousReleasesClusterOfOneShardGrows(t *testing.T) {
+// That release knew of no growth from one shard.
+func TestAnOldClusterOfOneShardGrows(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	u, current := newUpgrade(t, binaryOf(t, releases[len(releases)-1].commit)), devtest.Binary(t)
+	u, current := newUpgrade(t, binaryOf(t, named("0.3.1").commit)), devtest.Binary(t)
 	u.up(loneShard, "--services=false")
 	u.connect(0)
 	for _, sql := range []string{

@@ -5,9 +5,6 @@ import "fmt"
 // Founders are the shards that the cluster began with. They come first, and only they have founding ranges.
 func (t *Topology) Founders() []Shard { return t.Shards[:len(t.Shards)-t.Added] }
 
-// GrewFromOne is true of a topology that release 0.3.1 refuses.
-func (t *Topology) GrewFromOne() bool { return t.Added > 0 && len(t.Founders()) == 1 }
-
 // AddShard lists one more. It serves nobody until it has joined (rule 36).
 func (t *Topology) AddShard(seats [Zones]Seat) {
 	t.Format, t.Shards, t.Added = GrownFormat, append(t.Shards, Shard{Seats: seats}), t.Added+1

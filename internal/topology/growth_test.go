@@ -31,6 +31,4 @@ func TestAnAddedShardHasNoFoundingRange(t *testing.T) {
 	lone := sample(1)
 	lone.AddShard(seats)
 	require.NoError(t, lone.Validate())
-	require.True(t, lone.GrewFromOne())
-	require.False(t, grown.GrewFromOne())
 }

@@ -84,7 +84,6 @@ func status(ctx context.Context, l *control.Leader, _ any) (any, error) {
 }
 
 func (r *runner) start(ctx context.Context, l *control.Leader, request Request) (any, error) {
-	l.RefreshCatalog(ctx) // settings may just have been stored, or removed
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last, err := Current(ctx, l)
@@ -191,6 +190,5 @@ func look(ctx context.Context, l *control.Leader) view {
 	asking.Go(func() { v.hosts = host.AskAll(ctx, l.Process.Endpoint, t.Machines) }) // the checks name one that is silent
 	v.cluster = l.Survey(ctx)
 	asking.Wait()
-	v.stored = storedSettings(l.Catalog(ctx))
 	return v
 }

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/catalog"
 	"zoneproof/internal/health"
 	"zoneproof/internal/host"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -33,7 +33,6 @@ type world struct {
 	now     time.Time
 	primary topology.Zone
 	running [topology.Zones]string
-	catalog *catalog.Catalog
 	// spoil changes what the upgrade sees.
 	spoil func(view)
 	// order has the zones as they restarted.
@@ -67,7 +66,7 @@ func (w *world) request(request Request) {
 func (w *world) view() view {
 	v := view{Topology: w.Topology, hosts: map[string]*host.Status{}, cluster: &health.Cluster{Shards: []health.Shard{{Primary: w.Zones[w.primary]}}}}
 	for zone := range topology.Zone(topology.Zones) {
-		status := new(host.Status)
+		status := &host.Status{GrowsFromOne: true}
 		for _, image := range w.Staged {
 			status.Images = append(status.Images, host.Image{Name: image, Ready: true})
 		}
@@ -76,7 +75,6 @@ func (w *world) view() view {
 		}
 		v.hosts[w.Zones[zone]], v.cluster.Shards[0].Seats[zone].Report = status, wire.Report{Role: wire.Replica, CaughtUp: true}
 	}
-	v.stored = storedSettings(w.catalog)
 	w.spoil(v)
 	return v
 }
@@ -178,51 +176,41 @@ func TestARollbackBeginsWithTheZoneThatIsUnwell(t *testing.T) {
 	assert.Equal(t, version+2, w.Version)
 }
 
-func TestARollbackHaltsBeforeAReleaseThatIsTooOld(t *testing.T) {
-	w := newWorld(t)
-	w.finish()
-	w.request(backward)
-	w.spoil = func(v view) { v.hosts["b"].Images = []host.Image{{Name: oldImage, Ready: true, Release: "0.3.0"}} }
-	w.finish()
-	assert.Equal(t, Halted, w.Stage)
-	assert.Contains(t, w.Progress, "release 0.3.0, which does not run beside this one")
-	assert.NotContains(t, w.running, oldImage)
-}
-
-func TestAClusterThatGrewFromOneShardTakesNoImageOfTheLastRelease(t *testing.T) {
-	v := view{Topology: &topology.Topology{Shards: make([]topology.Shard, 2)}, hosts: map[string]*host.Status{"a": {Images: []host.Image{{Name: oldImage, Release: "0.3.1"}}}}}
-	assert.Empty(t, v.tooOld(oldImage))
-	v.Added = 1
-	assert.Len(t, v.tooOld(oldImage), 1)
-}
-
-func TestNoRollbackPassesStoredSettings(t *testing.T) {
-	for remedy, stored := range map[string]catalog.Catalog{
-		"ALTER DATABASE zoneproof RESET ALL":     {Settings: []catalog.Setting{{Name: "work_mem", Value: "6MB"}}},
-		`ALTER ROLE "clerk" RESET ALL`:           {Settings: []catalog.Setting{{Role: "clerk", Name: "work_mem", Value: "6MB"}}},
-		`ALTER ROLE "clerk" CONNECTION LIMIT -1`: {Roles: []catalog.Role{{Name: "clerk", Connections: new(0)}}},
-		`ALTER ROLE "clerk" VALID UNTIL`:         {Roles: []catalog.Role{{Name: "clerk", ValidUntil: 1}}},
-	} {
+func TestNoWayBackLeadsToAReleaseThatIsTooOld(t *testing.T) {
+	for _, release := range []string{"0.3.0", "0.3.1"} {
 		for _, request := range []Request{backward, {Image: oldImage, Pace: DefaultPace}} {
 			w := newWorld(t)
-			w.catalog = &stored
 			w.spoil = func(v view) {
-				v.hosts["b"].Images = []host.Image{{Name: oldImage, Ready: true, Release: "0.3.1"}, {Name: newImage, Ready: true}}
+				v.hosts["b"].Images = []host.Image{{Name: oldImage, Ready: true, Release: release}, {Name: newImage, Ready: true}}
 			}
 			w.finish()
 			require.Equal(t, Done, w.Stage, "an upgrade is not held up")
 			w.request(request)
 			w.finish()
 			assert.Equal(t, Halted, w.Stage)
-			assert.Contains(t, w.Progress, remedy)
+			assert.Contains(t, w.Progress, "release "+release+", which does not run beside this one")
 			assert.NotContains(t, w.running, oldImage)
-
-			w.catalog = &catalog.Catalog{Roles: []catalog.Role{{Name: "clerk"}}}
-			w.request(request)
-			w.finish()
-			assert.Equal(t, Done, w.Stage)
-			assert.NotContains(t, w.running, newImage)
 		}
+	}
+}
+
+func TestAFirstRollbackHaltsBeforeAHostsOwnProgramThatIsTooOld(t *testing.T) {
+	for _, old := range []bool{true, false} {
+		w := newWorld(t)
+		for i := range w.Machines {
+			w.Machines[i].Image = ""
+		}
+		w.State, w.running, w.Staged = State{Stage: Done}, [topology.Zones]string{}, nil
+		w.request(forward)
+		w.finish()
+		w.spoil = func(v view) { v.hosts["b"].GrowsFromOne = !old }
+		w.request(backward)
+		w.finish()
+		if old {
+			assert.Contains(t, w.Progress, "b has a release from before 0.4.0 installed")
+		}
+		assert.Equal(t, terse.Choose(old, Halted, Done), w.Stage)
+		assert.Equal(t, old, !slices.Contains(w.running[:], ""))
 	}
 }
 

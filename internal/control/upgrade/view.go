@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"zoneproof/internal/health"
 	"zoneproof/internal/host"
@@ -21,8 +20,6 @@ type view struct {
 	cluster *health.Cluster
 	// hosts has the status of each machine whose host answered.
 	hosts map[string]*host.Status
-	// stored is what storedSettings gives.
-	stored []string
 }
 
 // hosted lists a zone's nodes and routers, but for a router that is retired or whose machine has been
@@ -122,20 +119,19 @@ func (v view) crashing(zone topology.Zone, image string) (problems []string) {
 }
 
 // unspoken are the releases that this one does not run beside.
-var unspoken = []string{"0.1.0", "0.2.0", "0.3.0"}
+var unspoken = []string{"0.1.0", "0.2.0", "0.3.0", "0.3.1"}
 
-// tooOld names an image of one of those.
+// tooOld names an image of one of those. The empty one is a host's own program.
 func (v view) tooOld(images ...string) []string {
-	for _, status := range v.hosts {
+	for _, m := range v.Machines {
+		status := v.hosts[m.Name]
 		for _, image := range images {
 			switch {
 			case status == nil:
 			case slices.Contains(unspoken, status.Image(image).Release):
 				return []string{fmt.Sprintf("the image has release %s, which does not run beside this one", status.Image(image).Release)}
-			case status.Image(image).Release == "0.3.1" && v.GrewFromOne():
-				return []string{"the image has release 0.3.1, which cannot run a cluster that has grown from one shard"}
-			case status.Image(image).Release == "0.3.1" && len(v.stored) > 0:
-				return []string{"the image has release 0.3.1, which would ignore stored settings and roles' limits, so first run: " + strings.Join(v.stored, "; ")}
+			case image == "" && !status.GrowsFromOne:
+				return []string{m.Name + " has a release from before 0.4.0 installed, which does not run beside this one"}
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type keptCatalog struct {
 	Format  int              `json:"format"`
 	Cluster string           `json:"cluster"`
 	Catalog *catalog.Catalog `json:"catalog"`
+	// Limiting takes the place of Catalog for one with stored settings or limits. A router from before 0.4.0 would ignore those, and so must not find it.
+	Limiting *catalog.Catalog `json:"limiting,omitempty"`
 }
 
 // catalogs follows the catalog, and keeps it on disk.
@@ -263,6 +266,7 @@ func (c *catalogs) path() string { return filepath.Join(c.fleet.config.DataDir, 
 func (c *catalogs) load() {
 	var kept keptCatalog
 	err := disk.ReadJSON(c.path(), catalogFormat, &kept)
+	kept.Catalog = cmp.Or(kept.Catalog, kept.Limiting)
 	if err == nil && kept.Cluster != c.fleet.Topology().Cluster {
 		err = errors.New("it is another cluster's")
 	}
@@ -290,6 +294,9 @@ func (c *catalogs) keep(ctx context.Context) {
 		held := c.held.Load()
 		if !held.fromDisk {
 			kept := keptCatalog{Format: catalogFormat, Cluster: c.fleet.Topology().Cluster, Catalog: held.catalog}
+			if len(held.catalog.Settings) > 0 || slices.ContainsFunc(held.catalog.Roles, isLimited) {
+				kept.Catalog, kept.Limiting = nil, held.catalog
+			}
 			if err := disk.WriteJSON(c.path(), kept); err != nil {
 				c.fleet.config.Log.Warn("cannot keep the catalog", "err", err)
 			}
@@ -302,3 +309,5 @@ func (c *catalogs) keep(ctx context.Context) {
 		}
 	}
 }
+
+func isLimited(role catalog.Role) bool { return role.Connections != nil || role.ValidUntil != 0 }

@@ -207,7 +207,8 @@ BEGIN
             FROM zoneproof.role_names JOIN pg_authid ON oid = role WHERE since > 0 OR until IS NOT NULL),
         'roles', (
             SELECT json_agg(json_build_object(
-                'name', rolname, 'verifier', rolpassword, 'password_since', (SELECT since FROM zoneproof.logins WHERE role = oid),
+                'name', rolname, 'verifier', CASE WHEN zoneproof.limits_would_hold(oid) THEN rolpassword END,
+                'password_since', (SELECT since FROM zoneproof.logins WHERE role = oid),
                 'operator', zoneproof.acts_as(oid, 'zoneproof_operator'),
                 'consumer', zoneproof.acts_as(oid, 'zoneproof_consumer'),
                 'barred', NOT has_database_privilege(oid, current_database(), 'CONNECT'),
