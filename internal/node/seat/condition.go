@@ -26,7 +26,7 @@ type condition struct {
 	System uint64 `cbor:",omitempty"`
 	// Libraries is their digest, or zero if that is not known.
 	Libraries uint64 `cbor:",omitempty"`
-	// Transfers says that it takes a crashed primary's WAL as it takes any other. Release 0.3.1 needs waltransfer.PreviousPurpose.
+	// Transfers is always set. Without it, release 0.4.0 would give a crashed primary's WAL over a link that is gone.
 	Transfers bool `cbor:",omitempty"`
 }
 

@@ -9,7 +9,6 @@ import (
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/relay"
-	"zoneproof/internal/node/seat/waltransfer"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/verify"
 	"zoneproof/internal/wal"
@@ -66,27 +65,11 @@ func findHeir(ctx context.Context, s *Seat, end wal.Position) error {
 	if heir == election.Nobody {
 		return ctx.Err()
 	}
-	if err := giveCrashedLog(ctx, s, heir, end); err != nil {
+	if err := giveLog(ctx, s, heir, end, func() bool { return true }); err != nil { // no other task runs meanwhile
 		return err
 	}
 	await(func(c *peerCondition) bool { return c.logEnd >= end.LSN }) // or this seat would stand, as the only one that can win
 	return ctx.Err()
-}
-
-// giveCrashedLog gives it in the way that the heir's release takes.
-func giveCrashedLog(ctx context.Context, s *Seat, heir election.Seat, end wal.Position) error {
-	s.mu.Lock()
-	takesTransfers := s.conditions.peers[heir].Transfers
-	s.mu.Unlock()
-	if takesTransfers {
-		return giveLog(ctx, s, heir, end, func() bool { return true }) // no other task runs meanwhile
-	}
-	conn, err := s.peers.dial(ctx, heir, waltransfer.PreviousPurpose)
-	if err != nil {
-		return err
-	}
-	defer link.CloseWith(ctx, conn)()
-	return waltransfer.GivePrevious(conn, s.postgres.Data, end)
 }
 
 // storeWAL is a Follow task with no PostgreSQL, for as long as the inspection lasts.

@@ -3,7 +3,6 @@ package seat
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -53,27 +52,25 @@ func giveLog(ctx context.Context, s *Seat, heir election.Seat, end wal.Position,
 	return err
 }
 
-// ServeTransfer makes the link.Handler for a purpose of package waltransfer.
+// ServeTransfer is the link.Handler for waltransfer.Purpose.
 // The seat settles anew, and adds the WAL to its log before it reads its position (rule 5).
-func (s *Seat) ServeTransfer(take func(io.ReadWriter, waltransfer.Held) (*waltransfer.Transfer, error)) link.Handler {
-	return func(ctx context.Context, conn net.Conn, name string) error {
-		giver, err := s.peers.named(name)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(ctx, transferPatience)
-		defer cancel()
-		defer link.CloseWith(ctx, conn)()
-		transfer, err := take(conn, func(offered wal.Position) wal.Position { return answerOffer(ctx, s, giver, offered) })
-		if transfer != nil {
-			s.step(func(m *election.Machine) {
-				if m.SettleAnew() {
-					s.transfers.accepted = transfer
-				}
-			})
-		}
+func (s *Seat) ServeTransfer(ctx context.Context, conn net.Conn, name string) error {
+	giver, err := s.peers.named(name)
+	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, transferPatience)
+	defer cancel()
+	defer link.CloseWith(ctx, conn)()
+	transfer, err := waltransfer.Take(conn, func(offered wal.Position) wal.Position { return answerOffer(ctx, s, giver, offered) })
+	if transfer != nil {
+		s.step(func(m *election.Machine) {
+			if m.SettleAnew() {
+				s.transfers.accepted = transfer
+			}
+		})
+	}
+	return err
 }
 
 func answerOffer(ctx context.Context, s *Seat, giver election.Seat, offered wal.Position) (held wal.Position) {

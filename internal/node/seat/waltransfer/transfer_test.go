@@ -2,7 +2,6 @@ package waltransfer
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"os"
@@ -109,49 +108,6 @@ func TestATransferIsVerifiedOnlyIfEveryRecordIsWhole(t *testing.T) {
 	}
 }
 
-func TestThePreviousReleasesWALIsTaken(t *testing.T) {
-	l := newLogs(t, 60)
-	whole := l.tail(t, l.giver, l.long)
-	near, far := net.Pipe()
-	defer func() { _ = near.Close() }()
-	go func() {
-		_ = binary.Write(far, binary.BigEndian, l.long)
-		_ = binary.Read(far, binary.BigEndian, new(wal.Position))
-		_, _ = far.Write(whole)
-		_ = far.Close()
-	}()
-	transfer, err := TakePrevious(near, func(wal.Position) wal.Position { return l.short })
-	require.NoError(t, err)
-	taker := l.taker(t, l.shorter)
-	require.NoError(t, transfer.AddTo(taker, l.short))
-	require.True(t, slices.Equal(whole, l.tail(t, taker, l.long)))
-}
-
-func TestThePreviousReleaseIsGivenOnlyWholeRecordsThatItLacks(t *testing.T) {
-	l := newLogs(t, 60)
-	give := func(data datadir.Dir, held wal.Position) ([]byte, error) {
-		var link bytes.Buffer // the answer is in it already, and the offer goes behind that
-		require.NoError(t, binary.Write(&link, binary.BigEndian, held))
-		err := GivePrevious(&link, data, l.long)
-		return link.Bytes()[binary.Size(l.long):], err
-	}
-	whole := l.tail(t, l.giver, l.long)
-	sent, err := give(l.giver, l.short)
-	require.NoError(t, err)
-	require.True(t, slices.Equal(whole, sent))
-	sent, err = give(l.giver, l.long)
-	require.NoError(t, err)
-	require.Empty(t, sent)
-
-	whole[bytes.LastIndex(whole, []byte("xxxx"))]++
-	damaged := l.taker(t, whole)
-	for _, held := range []wal.Position{l.short, {}, {Epoch: l.long.Epoch, LSN: l.long.LSN + 8}, {Epoch: l.short.Epoch - 1, LSN: l.short.LSN}} {
-		sent, err = give(damaged, held)
-		require.Error(t, err, held)
-		require.Empty(t, sent, held)
-	}
-}
-
 func TestALogThatEndsWithASwitchOfSegmentsIsContinued(t *testing.T) {
 	pg := pgtest.Start(t, pgtest.Options{})
 	conn := pg.Conn(t, postgres.Superuser)
@@ -172,13 +128,6 @@ func TestALogThatEndsWithASwitchOfSegmentsIsContinued(t *testing.T) {
 	taker := l.taker(t, l.shorter)
 	require.NoError(t, transfer.AddTo(taker, l.short))
 	require.True(t, slices.Equal(l.tail(t, l.giver, l.long), l.tail(t, taker, l.long)))
-
-	var link bytes.Buffer // as the previous release gives it
-	require.NoError(t, binary.Write(&link, binary.BigEndian, l.long))
-	link.Write(l.tail(t, l.giver, l.long))
-	previous, err := TakePrevious(&link, func(wal.Position) wal.Position { return l.short })
-	require.NoError(t, err)
-	require.True(t, slices.Equal(transfer.WAL, previous.WAL))
 
 	shared := l.short.LSN - transfer.from()
 	transfer.WAL = slices.Delete(transfer.WAL, int(shared), int(shared+wal.SegmentBytes))
