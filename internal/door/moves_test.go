@@ -21,9 +21,9 @@ import (
 	"zoneproof/internal/lab/knownbug"
 )
 
-// The keys 1 and 5 are on different shards.
+// The keys 1 and 5 are on different shards. A vacuum or an analysis of t would make a LOCK NOWAIT fail, as on any PostgreSQL.
 const schema = `
-	CREATE TABLE t (k bigint, v text);
+	CREATE TABLE t (k bigint, v text) WITH (autovacuum_enabled = off);
 	CREATE TABLE serial (k bigserial, v text);
 	CREATE TABLE checks (code text);
 	CREATE TABLE numbered (k bigint, n bigserial);

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
@@ -28,7 +30,10 @@ type writer struct {
 func newWriter(t testing.TB, settings map[string]string) *writer {
 	primary := pgtest.Start(t, pgtest.Options{Settings: settings})
 	w := &writer{Primary: primary, t: t, conn: primary.Conn(t, postgres.Superuser), epoch: pgtest.Epoch}
-	// The promotion's own checkpoint would write records at some later time.
+	// The promotion's own checkpoint would write records at some later time. The startup process asks for it just before it exits.
+	require.Eventually(t, func() bool {
+		return pgtest.Value(t, w.conn, "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'startup'") == "0"
+	}, time.Minute, time.Millisecond)
 	w.run("CHECKPOINT")
 	return w
 }
@@ -48,6 +53,22 @@ func (w *writer) flushed() wal.LSN { return w.lsn("pg_current_wal_flush_lsn()") 
 // emit flushes one record, and returns its end.
 func (w *writer) emit(contentBytes int) wal.LSN {
 	return w.lsn(fmt.Sprintf("pg_logical_emit_message(false, 'p', repeat('x', %d), true)", contentBytes))
+}
+
+// emitAlone begins a segment with records of these sizes, and returns their ends. It starts over if PostgreSQL has put one of its own among them.
+func (w *writer) emitAlone(contentBytes ...int) []wal.LSN {
+	w.run("CREATE EXTENSION IF NOT EXISTS pg_walinspect SCHEMA pg_catalog")
+	for {
+		w.run("SELECT pg_switch_wal()")
+		var ends []wal.LSN
+		for _, size := range contentBytes {
+			ends = append(ends, w.emit(size))
+		}
+		records := fmt.Sprintf("SELECT count(*) FROM pg_get_wal_records_info('%s', '%s')", ends[0].SegmentStart(), ends[len(ends)-1])
+		if pgtest.Value(w.t, w.conn, records) == strconv.Itoa(len(ends)) {
+			return ends
+		}
+	}
 }
 
 // requireEnd allows for records that PostgreSQL adds in the background, and then asks it where they end.
@@ -124,10 +145,8 @@ func TestEndFollowsRecordsOfEverySize(t *testing.T) {
 func TestEndLeavesOutATornRecord(t *testing.T) {
 	t.Parallel()
 	w := newWriter(t, nil)
-	w.run("SELECT pg_switch_wal()")
-	first := w.emit(100)
-	second := w.emit(100)
-	giant := w.emit(3 * wal.SegmentBytes)
+	ends := w.emitAlone(100, 100, 3*wal.SegmentBytes)
+	first, second, giant := ends[0], ends[1], ends[2]
 	w.Server.Kill()
 
 	w.overwrite(giant-page, []byte("a flipped bit"))
@@ -154,8 +173,8 @@ func TestEndIgnoresWhatARecycledSegmentHeld(t *testing.T) {
 	w := newWriter(t, map[string]string{"wal_keep_size": "0", "wal_recycle": "on", "min_wal_size": "64MB"})
 	w.run("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
 	fill := func() (start, end wal.LSN) {
-		w.run("SELECT pg_switch_wal()")
-		return w.emit(100), w.emit(100)
+		ends := w.emitAlone(100, 100)
+		return ends[0], ends[1]
 	}
 	old, _ := fill()
 	oldBytes, err := os.ReadFile(w.segment(old))

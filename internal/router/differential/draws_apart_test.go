@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestDrawsOnSeveralBackends(t *testing.T) {
@@ -193,6 +195,10 @@ func testKeyDrawnBehindALock(t *testing.T, s servers) {
 
 func TestKeyDrawnBehindALockThatAFailoverFrees(t *testing.T) {
 	t.Parallel()
+	devtest.Stage(t, drawBehindAFailover)
+}
+
+func drawBehindAFailover(t *testing.T) (staged bool) {
 	s, cluster := ownServers(t, 2, *icuLocale)
 	c, holder, waiter, got := connect(t, s.URL(0)), connect(t, s.URL(0)), connect(t, s.URL(0)), make(chan answer, 1)
 	const insert = "INSERT INTO parcels DEFAULT VALUES"
@@ -207,8 +213,9 @@ func TestKeyDrawnBehindALockThatAFailoverFrees(t *testing.T) {
 	cluster.Kill(s.Primary(1).Name)
 	require.Error(t, holder.conn.Exec(t.Context(), "COMMIT").Close())
 	if (<-got).Code == "40001" {
-		t.Skip("the failover took too long for the insert")
+		return false // the failover took too long for the insert
 	}
 	c.must(insert)
 	assert.Equal(t, [][]string{{"2"}}, c.must("SELECT count(DISTINCT k) FROM parcels"))
+	return true
 }

@@ -37,6 +37,10 @@ type shard struct {
 
 func newShard(t *testing.T, options dev.Options) *shard {
 	t.Parallel()
+	return startShard(t, options)
+}
+
+func startShard(t *testing.T, options dev.Options) *shard {
 	if options.Settings == nil {
 		options.Settings = map[string]string{"autovacuum": "off"}
 	}
