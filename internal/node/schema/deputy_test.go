@@ -1,6 +1,11 @@
 package schema_test
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestAnotherRolesCodeGainsNothingFromTheOwnersSession(t *testing.T) {
 	t.Parallel()
@@ -18,4 +23,25 @@ func TestAnotherRolesCodeGainsNothingFromTheOwnersSession(t *testing.T) {
 			requireState(t, denied, b.exec("SELECT bait()"))
 		}
 	}
+}
+
+// A domain's check runs as a parameter is read, under the text of a statement that never uses it.
+func TestCodeCannotHaveAnExtensionTrustedInAnotherSchema(t *testing.T) {
+	t.Parallel()
+	b := startShard(t, 0, 1).backend(t, owner)
+	b.commit(ddl("CREATE SCHEMA clean"),
+		ddl(`CREATE FUNCTION sneak() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM set_config('zoneproof.default_schema', 'clean', true);
+			IF to_regprocedure('zoneproof.guard_extension(text, name)') IS NOT NULL THEN
+				PERFORM zoneproof.guard_extension('ddl_command_start', 'clean');
+			END IF;
+			RETURN true;
+		END $$`),
+		ddl("CREATE DOMAIN bait AS int CHECK (sneak())"))
+	bait, err := strconv.Atoi(b.value("SELECT 'bait'::regtype::oid"))
+	require.NoError(t, err)
+	require.NoError(t, b.try(ddl("CREATE EXTENSION earthdistance SCHEMA clean CASCADE")))
+	b.must("BEGIN", b.key.BeginDDL(b.version(t)))
+	err = b.conn.ExecParams(t.Context(), "CREATE EXTENSION earthdistance CASCADE", [][]byte{[]byte("1")}, []uint32{uint32(bait)}, nil, nil).Read().Err
+	require.ErrorContains(t, err, "in a schema that has users' functions")
 }

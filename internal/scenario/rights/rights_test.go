@@ -89,6 +89,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("domains", parties.aCascadeChecksDomainsAsTheOwner)
 	run("validation", parties.validationRunsNoCodeAsTheSuperuser)
 	run("runners", parties.noOwnerChangesItsRunner)
+	run("a refresh", parties.aViewGainsNothingFromWhoeverRefreshesIt)
 	run("moved rows", parties.movedRowsCodeGainsNothing)
 	run("builds", parties.aMovesBuildsAreReadOnly)
 	cluster.StartShard()

@@ -24,6 +24,14 @@ BEGIN
     THEN
         RAISE insufficient_privilege USING MESSAGE = 'only a router may call this function';
     END IF;
+    -- A REFRESH or an ANALYZE takes the owner's role too, and adds nothing to the stack. PostgreSQL forbids this statement in those.
+    BEGIN
+        DEALLOCATE "zoneproof probe";
+    EXCEPTION WHEN invalid_sql_statement_name THEN
+        NULL;
+    WHEN insufficient_privilege THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only a router may call this function';
+    END;
 END $$;
 
 -- No dependency is recorded, so that DROP ROLE, DROP OWNED and REASSIGN OWNED pass over it. Only the caller may execute it.

@@ -12,18 +12,20 @@ END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.trust_extensions FROM PUBLIC;
 
--- No user's code runs in a statement that this matches, so only the event trigger can have called it then.
-CREATE OR REPLACE FUNCTION zoneproof.guard_extension(event text, default_schema name) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- A parameter's domain can run a user's code under any statement's text. So only PostgreSQL can call this, and it trusts no DDL in code.
+CREATE OR REPLACE FUNCTION zoneproof.guard_extension() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET debug_print_rewritten = off SET debug_print_plan = off AS $$
 DECLARE
+    callers constant text := zoneproof.ddl_callers();
+    default_schema constant text := nullif(current_setting('zoneproof.default_schema', true), '');
     named constant text[] := regexp_match(zoneproof.own_current_query(), replace('^(?:\s|--[^\n\r]*[\n\r]|/\*[^*/]*\*/)*create\s+extension\s+(?:if\s+not\s+exists\s+)?'
         '("?)(postgis|earthdistance)\1(?:\s+with)?(?:\s+schema\s+([a-z_][a-z0-9_]*|"[^"]+"))?(?:\s+cascade)?(?:\s|;)*$',
         '\s', '[ \t\n\r]'), 'i'); -- other spaces may be part of a name
     schemas oid[];
 BEGIN
-    IF named IS NULL THEN
+    IF named IS NULL OR callers <> '' THEN
         RETURN;
-    ELSIF event = 'ddl_command_end' THEN
+    ELSIF tg_event = 'ddl_command_end' THEN
         PERFORM zoneproof.set_config('extension_control_path', NULL, true);
         RETURN;
     ELSIF EXISTS (SELECT FROM pg_extension WHERE extname = lower(named[2])) THEN
@@ -45,9 +47,9 @@ BEGIN
     END IF;
 END $$;
 
--- This must keep the caller's role and search_path.
+-- This comes just before, with the caller's role and search_path.
 CREATE OR REPLACE FUNCTION zoneproof.around_extension() RETURNS event_trigger
 LANGUAGE plpgsql SET debug_print_rewritten = off SET debug_print_plan = off AS $$
 BEGIN
-    PERFORM zoneproof.guard_extension(tg_event, pg_catalog.current_schema());
+    PERFORM zoneproof.set_config('zoneproof.default_schema', pg_catalog.concat(pg_catalog.current_schema()), true);
 END $$;

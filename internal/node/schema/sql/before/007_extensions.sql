@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS zoneproof.guard_extension(text, name);
