@@ -15,3 +15,23 @@ So nodes now tell routers of an old control plane's link too, and nothing can be
 A control plane that is down is not seen. Programs that are replaced by hand pass no check.
 
 **Tests.** `TestNoRollbackPassesStoredSettings`, `TestUpgradeHaltsOnABadImage` and `TestNewFeaturesThroughAnUpgradeARollbackAndARestore`.
+
+## The holes that were left, in 0.4.0
+
+**Found by** an independent tester of known issues, who put 0.3.1 back by hand, and by one of the operator's tools. The second found that a cluster's first `upgrade --rollback` passed
+the check too: it goes back to the hosts' own program, whose release no host reports. Both times an expired password logged in.
+
+**Cause.** The check knew a release only by an image's name, and lived in the control plane, which a replacement by hand never asks.
+
+**Fix.** Release 0.4.1 doesn't run beside 0.3.1, so `upgrade` halts before that release whatever is stored, and the control plane no longer reads the catalog for it.
+A host whose status lacks `grows_from_one` counts as having such a program installed.
+
+For a start by hand, the shard's own SQL is all that 0.4.1 leaves behind. It now gives a node from before 0.4.0 no verifier of a role that a limit or a stored setting bears on.
+It knows such a node by `wal_compression`, which those never set, and which no client can. A router would have used its cached catalog instead, so one with limits is kept under a key that only 0.4.1 reads.
+
+**Not chosen.** A new format for some file would have made 0.3.1 refuse all the data, but 0.4.0 too, and a rollback to that must work.
+
+**Cost.** After a rollback to 0.4.0, such a router fetches its catalog anew, so it admits nobody until a shard answers. A cluster that never ran 0.4.1 keeps the holes.
+
+**Tests.** `TestAReleaseThatWouldIgnoreARolesLimitsAdmitsNobodyAsThatRole`, `TestNoWayBackLeadsToAReleaseThatIsTooOld` and `TestAFirstRollbackHaltsBeforeAHostsOwnProgramThatIsTooOld`.
+They replace those above, whose subject is gone.
