@@ -45,6 +45,8 @@ type Catalog struct {
 	Roles   []Role `json:"roles"`
 	// RoleNames leaves out the roles that have always had one name.
 	RoleNames []RoleName `json:"role_names,omitempty"`
+	// Groups are in the order of their names.
+	Groups []Group `json:"groups,omitempty"`
 	// Settings are in the order in which they prevail.
 	Settings []Setting `json:"settings,omitempty"`
 }

@@ -56,6 +56,7 @@ func TestFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	u.reconnect(0)
 	u.requireStoredSetting()
 	u.insist("SET ROLE clerk; RESET ROLE")
+	u.insist("SET ROLE zoneproof_operator; SELECT zoneproof.status(); RESET ROLE") // by memberships that only the new node tells
 	u.requireJobHeard(2)
 
 	t.Log("new primaries, beside old routers")

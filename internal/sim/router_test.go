@@ -34,6 +34,7 @@ func theCatalog(t *testing.T) *catalog.Catalog {
 	require.NoError(t, err)
 	return &catalog.Catalog{
 		Version: 1, Revision: schema.Revision, Database: "sim", Schemas: []string{"public"}, Roles: []catalog.Role{{Name: owner.Name, Verifier: verifier}},
+		Groups:    []catalog.Group{{Name: "pg_database_owner", Members: []string{owner.Name}}},
 		Relations: []catalog.Relation{{Schema: "public", Name: "t", Kind: catalog.Table, Columns: []string{"k", "list"}, Key: "k", KeyType: catalog.IntegerKey}},
 	}
 }

@@ -56,6 +56,15 @@ func TestReadCatalog(t *testing.T) {
 			{Name: "ann", Verifier: verifier, PasswordSince: 4, Operator: true},
 			{Name: "bob", Verifier: verifier, PasswordSince: 4},
 		},
+		Groups: []catalog.Group{
+			{Name: "admins", Members: []string{"ann"}, Operator: true},
+			{Name: "pg_database_owner", Members: []string{owner}},
+			{Name: "pg_read_all_settings", Members: []string{"pg_monitor"}},
+			{Name: "pg_read_all_stats", Members: []string{"pg_monitor"}},
+			{Name: "pg_stat_scan_tables", Members: []string{"pg_monitor"}},
+			{Name: "zoneproof_consumer", Members: []string{owner}, Consumer: true},
+			{Name: "zoneproof_operator", Members: []string{owner, "admins"}, Operator: true},
+		},
 	}, got)
 }
 

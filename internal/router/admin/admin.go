@@ -36,7 +36,7 @@ type Fleet interface {
 }
 
 // Vouch declares that the disk of a shard's seat is current (rule 10).
-func Vouch(ctx context.Context, f Fleet, role catalog.Role, shard int, zoneName string) (string, error) {
+func Vouch(ctx context.Context, f Fleet, role catalog.Acting, shard int, zoneName string) (string, error) {
 	if err := checkShard(f, role, shard); err != nil {
 		return "", err
 	}
@@ -59,16 +59,15 @@ func Vouch(ctx context.Context, f Fleet, role catalog.Role, shard int, zoneName 
 	return fmt.Sprintf("the disk of %s now counts as current", name), nil
 }
 
-// authorize asks the current catalog, so that a revocation reaches open sessions.
-func authorize(f Fleet, role catalog.Role) error {
-	if f.Catalog().Current(role).Operator {
+func authorize(role catalog.Acting) error {
+	if role.Operator() {
 		return nil
 	}
-	return failure("42501", "Connect as the role that owns the database.", "permission denied: role %q is not an operator", role.Name)
+	return failure("42501", "Connect as the role that owns the database.", "permission denied: role %q is not an operator", role.Name())
 }
 
-func checkShard(f Fleet, role catalog.Role, shard int) error {
-	if err := authorize(f, role); err != nil {
+func checkShard(f Fleet, role catalog.Acting, shard int) error {
+	if err := authorize(role); err != nil {
 		return err
 	}
 	if shards := len(f.Topology().Shards); shard < 0 || shard >= shards {

@@ -25,7 +25,12 @@ import (
 	"zoneproof/internal/wire"
 )
 
-var owner, buyer = catalog.Role{Name: "owner", Operator: true}, catalog.Role{Name: "buyer"}
+var owner, buyer = acting(catalog.Role{Name: "owner"}), acting(catalog.Role{Name: "buyer"})
+
+func acting(login catalog.Role) catalog.Acting {
+	rights, _ := new(fake).Catalog().Acting(login, catalog.Role{}) // only a role that is set can fail
+	return rights
+}
 
 // fake is a fleet whose shards start whole, in epoch 2, and led from zone a.
 type fake struct {
@@ -57,7 +62,7 @@ func (*fake) Failovers() []fleet.Failover {
 }
 
 func (*fake) Catalog() *catalog.Catalog {
-	return &catalog.Catalog{Version: 4, Roles: []catalog.Role{owner, buyer}}
+	return &catalog.Catalog{Version: 4, Roles: []catalog.Role{{Name: "owner", Operator: true}, {Name: "buyer"}}}
 }
 
 func (f *fake) Shard(index int) fleet.Shard {
@@ -170,7 +175,7 @@ FAILOVER              SHARD  FROM  TO  EPOCH  PLANNED  STALL
 
 func TestArgumentsAndPermissions(t *testing.T) {
 	f, ctx := newFake(2), t.Context()
-	revoked := catalog.Role{Name: "buyer", Operator: true}
+	revoked := acting(catalog.Role{Name: "buyer", Operator: true})
 	require.Equal(t, "42501", code(admin.Status(ctx, f, revoked)))
 	require.Equal(t, "42501", code(admin.Switchover(ctx, f, buyer, 0, "")))
 	require.Equal(t, "42501", code(admin.Vouch(ctx, f, buyer, 0, "a")))

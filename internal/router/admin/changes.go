@@ -14,7 +14,7 @@ import (
 const restartTimeout = time.Minute
 
 // RestartChanges has a shard whose change stream has halted begin it anew (rule 15).
-func RestartChanges(ctx context.Context, f Fleet, role catalog.Role, shard int) (string, error) {
+func RestartChanges(ctx context.Context, f Fleet, role catalog.Acting, shard int) (string, error) {
 	if err := checkShard(f, role, shard); err != nil {
 		return "", err
 	}

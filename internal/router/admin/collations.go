@@ -15,8 +15,8 @@ import (
 
 // RefreshCollations has each primary whose libraries don't fit its data rebuild what depends on them.
 // It returns once those serve again.
-func RefreshCollations(ctx context.Context, f Fleet, role catalog.Role, force bool) (string, error) {
-	if err := authorize(f, role); err != nil {
+func RefreshCollations(ctx context.Context, f Fleet, role catalog.Acting, force bool) (string, error) {
+	if err := authorize(role); err != nil {
 		return "", err
 	}
 	shards, err := awaitingRefresh(Survey(ctx, f))

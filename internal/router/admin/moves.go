@@ -24,8 +24,8 @@ const (
 )
 
 // Move answers one of the functions about moves, with a [mover.Report] as JSON.
-func Move(ctx context.Context, f *fleet.Fleet, role catalog.Role, call mover.Call) (string, error) {
-	if err := authorize(f, role); err != nil {
+func Move(ctx context.Context, f *fleet.Fleet, role catalog.Acting, call mover.Call) (string, error) {
+	if err := authorize(role); err != nil {
 		return "", err
 	}
 	report, err := call.Answer(ctx, f)

@@ -8,8 +8,8 @@ import (
 )
 
 // SweepIndexes removes now the entries of global indexes that no row needs.
-func SweepIndexes(ctx context.Context, f *fleet.Fleet, role catalog.Role) (string, error) {
-	if err := authorize(f, role); err != nil {
+func SweepIndexes(ctx context.Context, f *fleet.Fleet, role catalog.Acting) (string, error) {
+	if err := authorize(role); err != nil {
 		return "", err
 	}
 	switch err := f.SweepAll(ctx); {

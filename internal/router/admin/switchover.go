@@ -19,7 +19,7 @@ const (
 
 // Switchover hands a shard to its seat in the named zone, or to the best placed
 // replica if the name is empty. It returns once the new primary serves.
-func Switchover(ctx context.Context, f Fleet, role catalog.Role, shard int, zoneName string) (string, error) {
+func Switchover(ctx context.Context, f Fleet, role catalog.Acting, shard int, zoneName string) (string, error) {
 	if err := checkShard(f, role, shard); err != nil {
 		return "", err
 	}

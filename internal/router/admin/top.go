@@ -11,8 +11,8 @@ import (
 )
 
 // Top watches the cluster for a moment, and returns a top.Report as JSON.
-func Top(ctx context.Context, f *fleet.Fleet, role catalog.Role) (string, error) {
-	if err := authorize(f, role); err != nil {
+func Top(ctx context.Context, f *fleet.Fleet, role catalog.Acting) (string, error) {
+	if err := authorize(role); err != nil {
 		return "", err
 	}
 	encoded, err := json.Marshal(top.Gather(ctx, f))

@@ -87,6 +87,11 @@ func (s *preparer) describeStatement(st *statement) (err error) {
 		}
 	case s.Tx.DDL():
 		st.description, err = s.askDescription(st)
+	case p.Has(effect.Configures): // which may be about to set another role
+		err = s.Config.PastLostRole(func() (err error) {
+			st.description, err = s.cachedDescription(st)
+			return err
+		})
 	default:
 		st.description, err = s.cachedDescription(st)
 	}

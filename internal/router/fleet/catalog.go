@@ -135,7 +135,7 @@ func (c *catalogs) fetch(unless uint64, call func(wire.Call) (wire.Answer, error
 	if err != nil || answer.Unavailable || answer.Error != "" {
 		return cmp.Or(err, ErrUnreachable)
 	}
-	if get.TakesChange && answer.Change != nil {
+	if answer.Catalog = answer.Catalog.Received(); get.TakesChange && answer.Change != nil {
 		answer.Catalog = base.catalog.With(answer.Change)
 	}
 	if c.offer(answer.Catalog); answer.Catalog != nil {
@@ -285,7 +285,7 @@ func (c *catalogs) load() {
 	c.counted = c.fleet.owners.grow
 	c.due.Store(new(time.Now().Add(newsWait)))
 	c.news = make(chan struct{}, 1)
-	c.held.Store(&heldCatalog{catalog: kept.Catalog, replaced: make(chan struct{}), fromDisk: true})
+	c.held.Store(&heldCatalog{catalog: kept.Catalog.Received(), replaced: make(chan struct{}), fromDisk: true})
 }
 
 // keep saves the newest version, where a slow disk delays no request.

@@ -36,6 +36,55 @@ func (f *Fleet) ConfirmCatalog(ctx context.Context, t Ticket) error {
 	}
 }
 
+// Standing is what a router knows of its catalog.
+type Standing int
+
+const (
+	// Confirmed is as after ConfirmCatalog.
+	Confirmed Standing = iota
+	// Unled says that no shard has a primary to ask, and that no seat has told of a newer one.
+	Unled
+	// Doubtful says that a primary has not answered yet, or that a newer one has not arrived.
+	Doubtful
+)
+
+const (
+	// unledPatience lets a router that has been paused or cut off find the primaries again.
+	unledPatience = 500 * time.Millisecond
+	// ledPatience leaves an operator's command time to log in, within its five seconds.
+	ledPatience = 3 * time.Second
+)
+
+// TryCatalog is ConfirmCatalog for a caller that may go on without a primary.
+// While callers keep finding none, only the first of them waits.
+func (f *Fleet) TryCatalog(ctx context.Context) Standing {
+	began := time.Now()
+	if last := f.unledAt.Load(); last == nil || began.Sub(*last) > 2*unledPatience || f.anyAdmitting() {
+		asking, stop := context.WithTimeout(ctx, ledPatience)
+		defer stop()
+		defer time.AfterFunc(unledPatience, func() {
+			for f.anyAdmitting() && asking.Err() == nil {
+				chans.Sleep(asking, unledPatience)
+			}
+			stop()
+		}).Stop()
+		if f.ConfirmCatalog(asking, Ticket{Arrived: began}) == nil {
+			return Confirmed
+		}
+	}
+	if ctx.Err() != nil || f.anyAdmitting() {
+		return Doubtful
+	}
+	if f.unledAt.Store(new(time.Now())); !f.catalogs.held.Load().atLeast(f.catalogs.announced.Load()) {
+		return Doubtful
+	}
+	return Unled
+}
+
+func (f *Fleet) anyAdmitting() bool {
+	return slices.ContainsFunc(f.joined(), func(s *shard) bool { return s.view.Load().turn != 0 })
+}
+
 // askAnyPrimary adopts the catalog of the first primary that answers, if it is newer.
 func (f *Fleet) askAnyPrimary() error {
 	ctx, cancel := context.WithTimeout(f.life, MaxWait)

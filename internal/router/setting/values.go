@@ -17,6 +17,9 @@ type Values struct {
 	// List holds PostgreSQL's settings that were given, with names in lower case.
 	List []wire.Setting
 
+	// RoleSince is the catalog version in which the role, if there is one, had that name.
+	RoleSince uint64
+
 	// Doubted names those that code may have changed unseen. A transaction can't commit with any.
 	Doubted []string
 
@@ -43,6 +46,9 @@ const (
 	DefaultDeferrable = "default_transaction_deferrable"
 )
 
+// NoRole is the value of Role that stands for the one that logged in.
+const NoRole = "none"
+
 // Get returns a setting of PostgreSQL's, or fallback if it was not given.
 func (v *Values) Get(name, fallback string) string {
 	if i := v.index(name); i >= 0 {
@@ -56,7 +62,7 @@ func (v *Values) Has(name string) bool { return v.index(name) >= 0 }
 
 // Agrees reports whether such a setting is the same in other.
 func (v *Values) Agrees(name string, other *Values) bool {
-	return v.Has(name) == other.Has(name) && v.Get(name, "") == other.Get(name, "")
+	return v.Has(name) == other.Has(name) && v.Get(name, "") == other.Get(name, "") && (name != Role || !v.Has(name) || v.RoleSince == other.RoleSince)
 }
 
 // OtherNames pairs the settings that PostgreSQL also knows by an old name.
@@ -87,6 +93,13 @@ func (v *Values) With(name, value string) (*Values, error) {
 	return &next, checkSize(next.List)
 }
 
+// WithRole is With for the role that has a name in a version of the catalog.
+func (v *Values) WithRole(name string, since uint64) (*Values, error) {
+	next, err := v.With(Role, name)
+	next.RoleSince = since
+	return next, err
+}
+
 // Like gives a setting the value that it has in other, or its default.
 func (v *Values) Like(name string, other *Values) *Values {
 	next := *v
@@ -96,6 +109,9 @@ func (v *Values) Like(name string, other *Values) *Values {
 		next.Replica = other.Replica
 	case IdleLockTimeout:
 		next.IdleLockTimeout = other.IdleLockTimeout
+	case Role:
+		next.RoleSince = other.RoleSince
+		fallthrough
 	default:
 		next.List = v.without(name)
 		if i := other.index(name); i >= 0 {

@@ -108,7 +108,11 @@ func TestWhatASessionHasSeenMovesWithIt(t *testing.T) {
 	require.Equal(t, floor, third.NotBefore(wire.Commit), "no request runs before a shard has judged the floor")
 	require.Equal(t, "BEGIN", third.Tx.begin(third.Tx.opening))
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00zoneproof.pid\x001\x00")))
-	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00ROLE\x00postgres\x00")))
+	third.Catalog().Groups = []catalog.Group{{Name: "postgres", Members: []string{"dba"}, Operator: true}}
+	require.NoError(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00ROLE\x00postgres\x00")))
+	require.Error(t, third.CheckRole(third.Settings()), "a door's word for a role lets no statement run")
+	_, err := third.Acting()
+	require.Error(t, err)
 }
 
 func TestALongStatementHasTimeLeftOnTheNextRouter(t *testing.T) {

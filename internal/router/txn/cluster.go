@@ -19,6 +19,7 @@ type Cluster interface {
 	CountShards(ctx context.Context, shard int, how wire.ReadMap) (int, error)
 	CatalogAfter(ctx context.Context, shard int, stale uint64) *catalog.Catalog
 	ConfirmCatalog(ctx context.Context, t fleet.Ticket) error
+	TryCatalog(ctx context.Context) fleet.Standing
 	AskPrimary(ctx context.Context, shard int, call wire.Call) (wire.Answer, error)
 	Settled(shard int) wal.LSN
 	token.Vouches

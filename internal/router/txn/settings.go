@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"zoneproof/internal/router/emulate/guc"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
@@ -29,7 +30,8 @@ func (co *Coordinator) Start(login Login) error {
 		}
 	}
 	// A client may connect while no shard can be asked, if only to see the status.
-	return co.Config.Start(login.Settings, stored, !login.AdminOnly && co.fleet.Shard(co.AvailableShard(0)).Admitting)
+	canAsk := !login.AdminOnly && co.fleet.Shard(co.AvailableShard(0)).Admitting
+	return co.Config.Start(login.Settings, stored, guc.Checks{Ask: canAsk, Moved: login.TakenOver})
 }
 
 // storedSettings lists those of the role and of the database, in the order in which they prevail.

@@ -29,3 +29,16 @@ RETURN (SELECT coalesce(max(since), 0) FROM zoneproof.role_names WHERE name = se
 CREATE OR REPLACE FUNCTION zoneproof.acts_as(role oid, privilege name) RETURNS boolean
 STABLE RETURN has_database_privilege(role, current_database(), 'CONNECT') AND EXISTS (
     SELECT FROM pg_roles p WHERE rolname = privilege AND pg_has_role(role, p.oid, 'USAGE, SET'));
+
+-- In the JSON form of catalog.Group, in the order of their names.
+CREATE OR REPLACE FUNCTION zoneproof.role_groups() RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT json_agg(json_build_object('name', pg_get_userbyid(role), 'members', members,
+            'operator', pg_has_role(role, to_regrole('zoneproof_operator'), 'USAGE, SET'),
+            'consumer', pg_has_role(role, to_regrole('zoneproof_consumer'), 'USAGE, SET')) ORDER BY pg_get_userbyid(role))
+        FROM (SELECT role, array_agg(pg_get_userbyid(member) ORDER BY pg_get_userbyid(member)) FROM (
+            SELECT roleid, member FROM pg_auth_members WHERE set_option
+            UNION SELECT 'pg_database_owner'::regrole::oid, datdba FROM pg_database WHERE datname = current_database()
+        ) AS grants (role, member) GROUP BY role) AS groups (role, members));
+END $$;

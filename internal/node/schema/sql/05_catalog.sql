@@ -202,6 +202,7 @@ BEGIN
             SELECT json_agg(json_build_object('role', rolname, 'name', lower(split_part(given, '=', 1)), 'value', substr(given, strpos(given, '=') + 1))
                 ORDER BY rolname, in_database DESC, place)
             FROM zoneproof.stored_settings LEFT JOIN pg_authid ON oid = role, unnest(config) WITH ORDINALITY AS listed (given, place)),
+        'groups', zoneproof.role_groups(),
         'role_names', (
             SELECT json_agg(json_build_object('name', name, 'since', since, 'until', until, 'now', rolname) ORDER BY name, since, until, rolname)
             FROM zoneproof.role_names JOIN pg_authid ON oid = role WHERE since > 0 OR until IS NOT NULL),
@@ -235,4 +236,4 @@ FROM zoneproof.ddl;
 -- routes by it after that transaction's own DDL.
 CREATE OR REPLACE FUNCTION zoneproof.layout() RETURNS text
 STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN (SELECT (document::jsonb - 'roles' - 'role_names')::text FROM zoneproof.catalog);
+RETURN (SELECT (document::jsonb - 'roles' - 'role_names' - 'groups')::text FROM zoneproof.catalog);

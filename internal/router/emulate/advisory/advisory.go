@@ -30,7 +30,7 @@ const (
 var (
 	// lockSettings are all that the holder takes from the session. Others, such
 	// as idle_in_transaction_session_timeout, would end it.
-	lockSettings = append([]string{"lock_timeout", "statement_timeout", "client_min_messages", setting.SearchPath}, setting.Spelling...)
+	lockSettings = append([]string{"lock_timeout", "statement_timeout", "client_min_messages", setting.Role, setting.SearchPath}, setting.Spelling...)
 
 	errLocksLost = &pgconn.PgError{
 		Severity: "FATAL", Code: pgmsg.CodeRetry,

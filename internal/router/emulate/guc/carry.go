@@ -2,6 +2,7 @@ package guc
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"zoneproof/internal/router/pgmsg"
@@ -34,9 +35,13 @@ func (st *Session) Unreported() bool {
 // ReportedToken is the last that the client was told.
 func (st *Session) ReportedToken() string { return st.reported.token }
 
-// Encode lists the custom names, an empty string, and then names and values. Each string ends in a zero byte.
+// These begin the notes that give a version for the session's role, and for the one that RESET returns to.
+// They stand among the custom names, where release 0.4.0 skips them.
+const roleNote, startupRoleNote = "role ", "startup role "
+
+// Encode lists notes and the custom names, an empty string, and then names and values. Each string ends in a zero byte.
 func (l Lasting) Encode(of *Session) (encoded []byte) {
-	texts := append(slices.Clone(of.customs), "")
+	texts := slices.Concat(noteRole(roleNote, l.values), noteRole(startupRoleNote, of.startup), of.customs, []string{""})
 	for _, own := range []string{setting.ReadFrom, setting.IdleLockTimeout} {
 		texts = append(texts, own, l.values.ShowOwn(own))
 	}
@@ -44,6 +49,33 @@ func (l Lasting) Encode(of *Session) (encoded []byte) {
 		encoded = appendText(encoded, text)
 	}
 	return appendSettings(encoded, l.values.List)
+}
+
+func noteRole(note string, values *setting.Values) []string {
+	if !values.Has(setting.Role) {
+		return nil
+	}
+	return []string{note + strconv.FormatUint(values.RoleSince, 10)}
+}
+
+// readRoleNote returns a version that this router knows, since a later one would excuse the role from its checks.
+func (st *Session) readRoleNote(text string) (uint64, error) {
+	since, err := strconv.ParseUint(text, 10, 64)
+	if _, known, _ := st.client.Identity(); err == nil && since > known {
+		err = st.backends.ConfirmRoles()
+	}
+	_, known, _ := st.client.Identity()
+	return min(since, known), err
+}
+
+// redated gives the role of some settings another version, unless that is zero.
+func redated(values *setting.Values, since uint64) *setting.Values {
+	if since == 0 {
+		return values
+	}
+	next := *values
+	next.RoleSince = since
+	return &next
 }
 
 func appendText(encoded []byte, text string) []byte { return append(append(encoded, text...), 0) }
@@ -62,17 +94,28 @@ func readSetting(f *pgmsg.Fields) wire.Setting {
 // Adopt gives a session that has just started the settings that it had on another router. Each is checked as a client's is.
 func (st *Session) Adopt(encoded []byte) error {
 	f := pgmsg.Fields{Rest: encoded}
-	for name := f.Text(); len(name) > 0; name = f.Text() {
-		if err := st.define(string(name)); err != nil {
+	var since, startupSince uint64
+	for name := string(f.Text()); name != ""; name = string(f.Text()) {
+		var err error
+		if text, is := strings.CutPrefix(name, roleNote); is {
+			since, err = st.readRoleNote(text)
+		} else if text, is := strings.CutPrefix(name, startupRoleNote); is {
+			startupSince, err = st.readRoleNote(text)
+		} else {
+			err = st.define(name)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	st.session = setting.Defaults
 	for st.End(true); len(f.Rest) > 0; {
 		given := readSetting(&f)
-		if err := st.startGiven(given, !slices.Contains(st.startup.List, given)); err != nil {
+		if err := st.startGiven(given, Checks{Ask: !slices.Contains(st.startup.List, given), Moved: true}); err != nil {
 			return err
 		}
 	}
+	st.startup, st.session = redated(st.startup, startupSince), redated(st.session, since)
+	st.End(true)
 	return f.End()
 }

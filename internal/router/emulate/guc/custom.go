@@ -52,7 +52,7 @@ func (st *Session) Customs() []string { return st.customs }
 
 // ForBackend returns what a backend must be given for some settings.
 func (st *Session) ForBackend(values *setting.Values) []wire.Setting {
-	list := slices.Clip(values.List)
+	list := slices.Clip(st.beginnable(values).List)
 	for _, name := range st.customs {
 		if !slices.ContainsFunc(values.List, func(given wire.Setting) bool { return given.Name == name }) {
 			list = append(list, wire.Setting{Name: name, Default: true})

@@ -41,6 +41,8 @@ type Backends interface {
 	QueryAny(steps func(inTransaction bool) []wire.Step) (pgmsg.Answers, error)
 	// QueryApart asks one that sees the transaction's catalog, and is not the transaction's unless it must be.
 	QueryApart(steps ...wire.Step) (pgmsg.Answers, error)
+	// ConfirmRoles returns once the router's catalog has all the DDL that was acknowledged before the running command.
+	ConfirmRoles() error
 }
 
 // Client is the session whose settings they are.
@@ -48,8 +50,9 @@ type Client interface {
 	Output() *pgmsg.Output
 	// Identity gives its role, and its catalog's version. Own says that its transaction has changed that catalog.
 	Identity() (role string, version uint64, own bool)
-	// MaySetRole fails if the shards can't follow SET ROLE.
-	MaySetRole() error
+	// CheckRole fails if the catalog shows that it can't have the role of some settings, and ProvesRole reports whether that shows that it can.
+	CheckRole(values *setting.Values) error
+	ProvesRole(values *setting.Values) bool
 }
 
 // Shared holds what the sessions of one router have learned from PostgreSQL.
@@ -138,45 +141,66 @@ type spellingKey struct {
 	beside string
 }
 
-// Start applies the settings of the startup message, and the stored ones. CanAsk says that a shard can check them.
-func (st *Session) Start(startup, stored []wire.Setting, canAsk bool) error {
-	if canAsk {
+// Checks says how the settings with which a session starts are checked.
+type Checks struct {
+	// Ask says that a shard can do it, and Moved that the session comes from another router.
+	Ask, Moved bool
+}
+
+// Start applies the settings of the startup message, and the stored ones.
+func (st *Session) Start(startup, stored []wire.Setting, how Checks) error {
+	if how.Ask {
 		st.learnDefaults()
 	}
 	for _, given := range startup {
-		if err := st.startGiven(given, canAsk); err != nil {
+		if err := st.startGiven(given, how); err != nil {
 			return err
 		}
 	}
-	err := st.applyStored(stored, canAsk)
+	err := st.applyStored(stored, how)
 	st.startup = st.committed
 	return err
 }
 
-func (st *Session) startSetting(name, value string, canAsk bool) (err error) {
-	if name == setting.Token {
+func (st *Session) startSetting(name, value string, how Checks) (err error) {
+	var changed *setting.Values
+	switch name {
+	case setting.Token:
 		return st.token.Merge(value)
+	case setting.Role:
+		changed, err = st.startRole(value, how)
+	default:
+		changed, err = st.startOther(name, value, how.Ask)
 	}
+	if err == nil {
+		st.session = changed
+		st.End(true)
+	}
+	return err
+}
+
+func (st *Session) startOther(name, value string, canAsk bool) (_ *setting.Values, err error) {
 	if canAsk {
 		value, err = st.spell(name, value)
 	} else {
 		value, err = plan.SpellDefaultMode(name, value)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := st.define(name); err != nil {
-		return err
+		return nil, err
 	}
-	st.session, err = st.session.With(name, value)
-	st.End(err == nil)
-	return err
+	return st.session.With(name, value)
 }
 
 // Set is SET, or SET LOCAL.
 func (st *Session) Set(name, value string, local bool) error {
-	if name == setting.Token {
+	switch name {
+	case setting.Token:
 		return st.token.Merge(value)
+	case setting.Role:
+		return st.setRole(value, local)
 	}
 	value, err := st.spell(name, value)
 	if err != nil {
@@ -288,7 +312,7 @@ func (st *Session) Reset(name string, local bool) error {
 		if err := setting.CheckOwn(name); err != nil {
 			return err
 		}
-	case !IsCustom(name) && st.current.Get(name, "") == "":
+	case name != setting.Role && !IsCustom(name) && st.current.Get(name, "") == "":
 		// PostgreSQL must know the name, or the participants would fail on it later.
 		if err := st.checkReset(name); err != nil {
 			return err
@@ -384,15 +408,18 @@ func (st *Session) Show(name string) string {
 }
 
 // spell has PostgreSQL check a value, and returns it as SHOW would.
-func (st *Session) spell(name, value string) (string, error) {
+func (st *Session) spell(name, value string) (spelled string, err error) {
+	err = st.PastLostRole(func() error {
+		spelled, err = st.askSpelling(name, value)
+		return err
+	})
+	return spelled, err
+}
+
+func (st *Session) askSpelling(name, value string) (string, error) {
 	library := libraryOf(name)
 	if setting.IsOwn(name) || IsCustom(name) && library == "" || name == "application_name" && plainName(value) {
 		return value, nil
-	}
-	if name == setting.Role && value != "none" {
-		if err := st.client.MaySetRole(); err != nil {
-			return "", err
-		}
 	}
 	role, version, own := st.client.Identity()
 	key := spellingKey{version: version, role: role, name: name, value: value, beside: st.builtInSettings()}

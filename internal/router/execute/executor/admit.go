@@ -5,6 +5,8 @@ import (
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/sql/effect"
 )
 
 // Admit takes the planner's result, and refuses what the session's state doesn't allow.
@@ -28,5 +30,31 @@ func (s *Env) Admit(p *plan.Plan, err error) error {
 	if s.Tx.Failed() {
 		return pgmsg.ErrFailed
 	}
-	return cmp.Or(s.CheckMoved(), s.CheckRole())
+	if err := cmp.Or(s.CheckMoved(), s.CheckLogin()); err != nil {
+		return err
+	}
+	if err := s.CheckRole(s.Settings()); err != nil && !leadsToAnotherRole(p) {
+		return err
+	}
+	return nil
+}
+
+// leadsToAnotherRole is true of what a session may need to leave a role that it has lost. None of it reads or writes a table.
+func leadsToAnotherRole(p *plan.Plan) bool {
+	switch p.Kind {
+	case plan.Begin, plan.Set, plan.Reset, plan.ResetAll, plan.Discard:
+		return true
+	}
+	return p.Has(effect.Configures)
+}
+
+// ProofFor says how sure of the session's rights the router must be, to run a kind of statement.
+func ProofFor(kind plan.Kind) txn.Proof {
+	switch kind {
+	case plan.Status, plan.Top, plan.Vouch, plan.RestoreShard:
+		return txn.IfPossible
+	case plan.Changes:
+		return txn.UnlessUnled
+	}
+	return txn.ByPrimary
 }

@@ -39,6 +39,9 @@ type Tx interface {
 	AskEach(sql string) ([]pgmsg.Answers, error)
 	// Confirm checks a catalog by which the router is about to answer by itself.
 	Confirm(under *catalog.Catalog) error
+	// These check the session's role for what no shard will.
+	Rights(proof txn.Proof) (catalog.Acting, error)
+	CheckListener() error
 
 	// These keep a shard key's values rising.
 	TakeKeys(order sequence.Order) ([][]byte, waits.Moment, error)

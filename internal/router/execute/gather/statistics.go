@@ -17,8 +17,8 @@ func Statistics(s *executor.Env, held *executor.Holding, p *plan.Plan, sql strin
 	if !p.Gathers() {
 		return sql, nil
 	}
-	role := s.Catalog().Current(s.Role())
-	asker := &stats.Asker{Fleet: s.Fleet, Viewer: activity.Viewer{Role: s.Role().Name, Operator: role.Operator}, PID: s.PID(), Out: &s.Out}
+	acting, _ := s.Acting() // a role that only the backend can check is no operator
+	asker := &stats.Asker{Fleet: s.Fleet, Viewer: activity.Viewer{Role: s.Role().Name, Operator: acting.Operator()}, PID: s.PID(), Out: &s.Out}
 	if s.Activity() != nil {
 		asker.Address = s.Activity().Address
 	}

@@ -6,8 +6,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/feed"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 )
 
 // ChangesRow describes the answer of zoneproof.changes.
@@ -55,14 +57,15 @@ func (s Runner) Changes(c *Consumer, call feed.Call, simple bool) error {
 	return nil
 }
 
-// mayConsume asks the current catalog, so that a revocation reaches open sessions.
+// mayConsume comes before each call, so that a revocation reaches open sessions.
 func (s Runner) mayConsume() error {
-	if s.View.Catalog().Current(s.Role()).Consumer {
-		return nil
+	role, err := s.Co.Rights(executor.ProofFor(plan.Changes))
+	if err != nil || role.Consumer() {
+		return err
 	}
 	return &pgconn.PgError{
 		Code:    "42501",
-		Message: `permission denied: role "` + s.Role().Name + `" may not read the change stream`,
+		Message: `permission denied: role "` + role.Name() + `" may not read the change stream`,
 		Hint:    "As the database's owner, GRANT zoneproof_consumer to it.",
 	}
 }

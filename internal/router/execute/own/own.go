@@ -110,6 +110,10 @@ func (s Runner) apply(p *plan.Plan, sql string) error {
 		s.Names.DropPortals()
 		s.Names.CloseCursors()
 		return s.Co.Owe(wire.QuietStep("CLOSE ALL"))
+	case plan.Listen:
+		if err := s.Co.CheckListener(); err != nil {
+			return err
+		}
 	case plan.Deallocate:
 		return s.deallocate(p.Name)
 	case plan.Discard:
@@ -155,12 +159,16 @@ func (s Runner) ownValue(p *plan.Plan) (string, error) {
 	}
 	s.Out.FlushIfDue()
 	s.Interrupt.Watch()
+	role, err := s.Co.Rights(executor.ProofFor(p.Kind))
+	if err != nil {
+		return "", err
+	}
 	if p.Kind != plan.Status && p.Kind != plan.Top {
 		if err := s.WarnDoor(); err != nil {
 			return "", err
 		}
 	}
-	ctx, role := s.Interrupt.Ctx, s.Role()
+	ctx := s.Interrupt.Ctx
 	switch p.Kind {
 	case plan.Top:
 		return admin.Top(ctx, s.Fleet, role)
