@@ -40,9 +40,8 @@ var releases = []release{
 // previous is the release that this build runs beside.
 func previous() release { return releases[len(releases)-1] }
 
-func named(name string) release {
-	return releases[slices.IndexFunc(releases, func(r release) bool { return r.name == name })]
-}
+// release031 is the last that had no roles' limits, notifications or growth from one shard.
+var release031 = releases[4]
 
 // Only the newest heading may lack a commit, so the first change after a release has to list that.
 func TestEveryEarlierReleaseIsTested(t *testing.T) {

@@ -24,7 +24,7 @@ func TestFeaturesThroughAnUpgradeARollbackAndARestore(t *testing.T) {
 	requireHistory(t)
 	released, current := binaryOf(t, previous().commit), devtest.Binary(t)
 	backups, dump := t.TempDir(), filepath.Join(t.TempDir(), "dump.sql")
-	u := newUpgrade(t, binaryOf(t, named("0.3.1").commit))
+	u := newUpgrade(t, binaryOf(t, release031.commit))
 	u.up("--shards", strconv.Itoa(shards), "--backups", backups)
 	u.operate("drills", "pause")
 	const wake = "CREATE OR REPLACE FUNCTION wake() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "

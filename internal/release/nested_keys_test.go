@@ -13,7 +13,7 @@ import (
 func TestAMigratedTableRefusesAKeyThatWouldReadAsAnother(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	conn := foundedBy(t, named("0.3.1")).Conn(t, postgres.Superuser) // later ones guard a table as it is made
+	conn := foundedBy(t, release031).Conn(t, postgres.Superuser) // later ones guard a table as it is made
 	pgtest.Query(t, conn, `BEGIN; SET LOCAL event_triggers = off; CREATE TABLE public.lists (k int[] PRIMARY KEY);
 			INSERT INTO zoneproof.placements (relid) VALUES ('public.lists'::regclass); INSERT INTO public.lists VALUES ('[0:0]={1}'); COMMIT`)
 	require.NoError(t, schema.Migrate(t.Context(), conn))

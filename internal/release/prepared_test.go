@@ -60,7 +60,7 @@ func defineBetweenMigrations(t *testing.T, r release) {
 func TestANodeDoesNotStartBesideAnOlderRelease(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	older := binaryOf(t, named("0.3.1").commit)
+	older := binaryOf(t, release031.commit)
 	u := newUpgrade(t, older)
 	u.up()
 	u.binary = older

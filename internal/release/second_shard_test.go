@@ -13,7 +13,7 @@ import (
 func TestAnOldClusterOfOneShardGrows(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
-	u, current := newUpgrade(t, binaryOf(t, named("0.3.1").commit)), devtest.Binary(t)
+	u, current := newUpgrade(t, binaryOf(t, release031.commit)), devtest.Binary(t)
 	u.up(loneShard, "--services=false")
 	u.connect(0)
 	for _, sql := range []string{
