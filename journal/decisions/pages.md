@@ -69,7 +69,7 @@ seat's only in hints, which were true of durable WAL, or in these:
 - SP-GiST's note may be from a former primary, whose file was longer than that of the seat which gave the sizes. A restore blanks it.
 
 **What is left to chance.** A torn read passes a checksum once in 65,535. That matters only where no image follows: in a base backup that is
-read between a promotion and that epoch's first checkpoint. A disk that loses a write is rule 26's matter.
+read between a promotion and that epoch's first checkpoint. [That gap has since closed](../bugs/torn-page-in-a-base-backup.md). A disk that loses a write is rule 26's matter.
 
 ## Options
 
