@@ -39,13 +39,15 @@ type role struct {
 	streams, slots, held int
 	// returned is when one of its backends last came back.
 	returned time.Time
+	// lines has one for each way in which its streams have come.
+	lines []*line
 }
 
 type classID struct {
-	role                   string
-	statement              uint64
-	kind                   Kind
-	joins, mayWrite, brief bool
+	role      string
+	statement uint64
+	kind      Kind
+	way
 }
 
 // class is the streams that begin alike, whatever their keys. When a table is locked or a
@@ -55,14 +57,14 @@ type class struct {
 	role  *role
 	flows map[uint64]*flow
 	// ready has the flows that have a waiter and room for it, by that waiter's age.
-	ready queue[*flow]
-	// crowded has flows that were taken off it for holding too many backends.
-	crowded            []*flow
+	ready              queue[*flow]
+	line               *line
+	inLine             entry[*class]
 	queued, held, slow int
 	// ended is when one of its streams last did.
 	ended time.Time
-	// skipped is the last dispatch in which its first waiter could not go.
-	skipped uint64
+	// passed says that its first waiter cannot go in this dispatch.
+	passed bool
 }
 
 // flow is the streams of a class that have one key.
@@ -117,13 +119,14 @@ func (f *flow) share(now time.Time, free int) int {
 	return max(free, leastShare)
 }
 
-// file keeps the flow's entry in its class true.
+// file keeps the flow's place in the order true. It follows every change to one of its streams.
 func (f *flow) file() {
 	if len(f.waiters) > 0 && f.hasRoom() {
 		f.class.ready.set(&f.inClass, f.waiters.first().at)
 	} else {
 		f.class.ready.drop(&f.inClass)
 	}
+	f.class.file()
 }
 
 // notePace takes an admission from the flow's queue. A lock that stops the flow for long
@@ -132,25 +135,4 @@ func (f *flow) notePace(now time.Time) {
 	const samples = 64
 	f.pace += (min(now.Sub(f.moved), slowAfter) - f.pace) / samples
 	f.moved = now
-}
-
-// due orders classes. It is the birth of the first waiter, put off for browsing and for
-// each of the class's streams that has turned slow. The delay is bounded, so none starves.
-func (c *class) due() time.Time {
-	delay := c.slow
-	if !c.mayWrite {
-		delay++
-	}
-	return c.ready.first().at.Add(time.Duration(delay) * slowAfter)
-}
-
-// before says which of two classes is served first.
-func (c *class) before(other *class) bool {
-	switch {
-	case c.joins != other.joins:
-		return c.joins
-	case c.role.slots != other.role.slots:
-		return c.role.slots < other.role.slots
-	}
-	return c.due().Before(other.due())
 }

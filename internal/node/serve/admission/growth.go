@@ -67,7 +67,7 @@ func (s *scheduler) grow(now time.Time, st *stream) {
 			return
 		}
 	}
-	for s.opening+provided < min(most, c.queued) && s.mayOpen(c) {
+	for wanted := c.queued + len(c.line.classes) - 1; s.opening+provided < min(most, wanted) && s.mayOpen(c); {
 		s.opening++
 		s.open(st)
 	}
@@ -107,6 +107,9 @@ func (s *scheduler) opened(now time.Time, st *stream, took time.Duration, err er
 		s.opening--
 		s.rested = now.Add(min(restFactor*(took-s.quickest), time.Second))
 		s.recovered = now.Add(min(restFactor*took, time.Second))
+	}
+	if r := s.roles[st.Role]; r != nil {
+		r.supplied()
 	}
 	if err != nil && st.state == queued {
 		s.refuse(st, err)

@@ -8,11 +8,19 @@ import (
 // entry is a value's membership of one queue.
 type entry[T any] struct {
 	value T
+	rank  int
 	at    time.Time
 	index int // from 1, and 0 while it is in no queue
 }
 
-// queue yields the entry with the earliest time.
+func (e *entry[T]) before(other *entry[T]) bool {
+	if e.rank != other.rank {
+		return e.rank < other.rank
+	}
+	return e.at.Before(other.at)
+}
+
+// queue yields the entry with the earliest time, among those of the lowest rank.
 type queue[T any] []*entry[T]
 
 func (q *queue[T]) first() *entry[T] { return (*q)[0] }
@@ -36,7 +44,7 @@ func (q *queue[T]) drop(e *entry[T]) {
 func (q *queue[T]) due(now time.Time) bool { return len(*q) > 0 && !q.first().at.After(now) }
 
 func (q *queue[T]) Len() int           { return len(*q) }
-func (q *queue[T]) Less(i, j int) bool { return (*q)[i].at.Before((*q)[j].at) }
+func (q *queue[T]) Less(i, j int) bool { return (*q)[i].before((*q)[j]) }
 
 func (q *queue[T]) Swap(i, j int) {
 	s := *q

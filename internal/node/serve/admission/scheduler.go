@@ -40,8 +40,9 @@ type scheduler struct {
 
 	roles   map[string]*role
 	classes map[classID]*class
-	// waiting has the classes with a queued stream.
-	waiting []*class
+	order   order
+	// crowded has the flows that were taken off their classes for holding too many backends.
+	crowded []*flow
 	alarms  queue[*stream]
 	rows    map[uint64]*row
 	growth
@@ -100,6 +101,7 @@ func (s *scheduler) leave(now time.Time, st *stream) {
 	s.leaveRow(now, st)
 	s.unlockRows(now, st)
 	st.flow.class.role.noteHeld(now, -1)
+	st.flow.class.role.supplied()
 	s.remove(st)
 	if st.admitted <= s.watchedTo {
 		s.watched--
@@ -161,12 +163,10 @@ func (s *scheduler) watch() { s.watched, s.watchedTo = s.held, s.dispatches }
 // tick must come every tickInterval while a stream is queued or parked.
 func (s *scheduler) tick(now time.Time) {
 	s.freeRows(now)
-	for _, c := range s.waiting {
-		for _, f := range c.crowded {
-			f.file()
-		}
-		c.crowded = c.crowded[:0]
+	for _, f := range s.crowded {
+		f.file()
 	}
+	s.crowded = slices.Delete(s.crowded, 0, len(s.crowded))
 	s.step(now)
 }
 
@@ -202,52 +202,49 @@ func (s *scheduler) ring(now time.Time) {
 	}
 }
 
-// dispatch admits all that can go, the best first.
+// dispatch admits all that can go, the best first. What it passes over is bounded by the backends, and not by the waiters.
 func (s *scheduler) dispatch(now time.Time) {
 	s.dispatches++
-	for {
-		var best *class
-		for _, c := range s.waiting {
-			if c.skipped != s.dispatches && s.mayAdmit(now, c) && (best == nil || c.before(best)) {
-				best = c
-			}
+	defer s.order.restore()
+	isOpen := func(c *class) bool { return s.isOpen(now, c) }
+	for c := s.order.best(isOpen, s.mostStrangers()); c != nil; c = s.order.best(isOpen, s.mostStrangers()) {
+		f, free := c.ready.first().value, s.freeFor(now, c)
+		switch {
+		case c.kind != Unkeyed && c.slow >= max((reserveDivisor-1)*free, leastShare):
+			s.order.passOver(c) // slow streams of one kind leave an eighth of the backends to the others
+		case c.kind != Unkeyed && f.held >= f.share(now, free):
+			s.crowded = append(s.crowded, f) // it is looked at again in the next tick
+			c.ready.drop(&f.inClass)
+			c.file()
+		default:
+			s.lend(now, f.waiters.first().value)
 		}
-		if best == nil {
-			return
-		}
-		f := best.ready.first().value
-		st := f.waiters.first().value
-		if !st.Supply.Lend(s.spareFor(now, best)) {
-			best.skipped = s.dispatches
-			s.grow(now, st)
-			continue
-		}
-		if best.mayWrite && s.pause > 0 {
-			s.pulseRoom--
-		}
-		f.notePace(now)
-		st.admitted = s.dispatches
-		best.role.noteHeld(now, 1)
-		s.start(now, st, true)
-		s.peak, s.unclaimed = max(s.peak, s.held), false
 	}
 }
 
-func (s *scheduler) mayAdmit(now time.Time, c *class) bool {
-	free := s.freeFor(now, c)
-	if free <= 0 || !c.joins && s.slots >= s.limits.slots() || c.mayWrite && !s.mayWrite(now) {
-		return false
+// isOpen reports whether the node has room for a class. The answer is the same for all of one way.
+func (s *scheduler) isOpen(now time.Time, c *class) bool {
+	return s.freeFor(now, c) > 0 && (c.joins || s.slots < s.limits.slots()) && (!c.mayWrite || s.mayWrite(now))
+}
+
+// lend admits a stream, or passes its class over for want of a backend.
+func (s *scheduler) lend(now time.Time, st *stream) {
+	c := st.flow.class
+	if spare := s.spareFor(now, c); !st.Supply.Lend(spare) {
+		if s.grow(now, st); spare == 0 {
+			s.order.noteLack(c.line)
+		}
+		s.order.passOver(c)
+		return
 	}
-	// Slow streams of one kind leave an eighth of the backends to the others.
-	if c.kind != Unkeyed && c.slow >= max((reserveDivisor-1)*free, leastShare) {
-		return false
+	if c.mayWrite && s.pause > 0 {
+		s.pulseRoom--
 	}
-	// A key that has its share is looked at again in the next tick.
-	for len(c.ready) > 0 && c.kind != Unkeyed && c.ready.first().value.held >= c.ready.first().value.share(now, free) {
-		c.crowded = append(c.crowded, c.ready.first().value)
-		c.ready.drop(c.ready.first())
-	}
-	return len(c.ready) > 0
+	st.flow.notePace(now)
+	st.admitted, c.line.lacking = s.dispatches, false
+	c.role.noteHeld(now, 1)
+	s.start(now, st, true)
+	s.peak, s.unclaimed = max(s.peak, s.held), false
 }
 
 // spareFor is how many idle backends a class must leave. One that only takes them has new
@@ -331,12 +328,7 @@ func (s *scheduler) count(st *stream, n int) {
 	case outside:
 		return
 	case queued:
-		s.queued, s.queuedBytes = s.queued+n, s.queuedBytes+n*st.Bytes
-		if c.queued += n; c.queued == 0 {
-			s.waiting = slices.DeleteFunc(s.waiting, func(other *class) bool { return other == c })
-		} else if c.queued == n {
-			s.waiting = append(s.waiting, c)
-		}
+		s.queued, s.queuedBytes, c.queued = s.queued+n, s.queuedBytes+n*st.Bytes, c.queued+n
 		return
 	case parked:
 		s.parked, f.parked = s.parked+n, f.parked+n
@@ -359,14 +351,14 @@ func (s *scheduler) count(st *stream, n int) {
 }
 
 func (s *scheduler) flowOf(st *stream) *flow {
-	id := classID{st.Role, st.Statement, st.Kind, st.Joins, st.MayWrite, st.Brief}
+	id := classID{st.Role, st.Statement, st.Kind, way{st.Joins, st.MayWrite, st.Brief}}
 	c := s.classes[id]
 	if c == nil {
 		if s.roles[st.Role] == nil {
 			s.roles[st.Role] = new(role)
 		}
 		c = &class{classID: id, role: s.roles[st.Role], flows: map[uint64]*flow{}}
-		s.classes[id] = c
+		c.line, c.inLine.value, s.classes[id] = s.order.lineOf(c.role, id.way), c, c
 	}
 	f := c.flows[st.Key]
 	if f == nil {

@@ -272,5 +272,12 @@ func (w *world) audit() {
 func (w *world) requireEmpty() {
 	w.audit()
 	require.Empty(w, w.streams)
-	require.Zero(w, len(w.roles)+len(w.classes)+len(w.waiting)+len(w.alarms)+len(w.rows)+w.opening+w.queuedBytes)
+	require.Zero(w, len(w.roles)+len(w.classes)+w.order.lines()+len(w.alarms)+len(w.rows)+w.opening+w.queuedBytes)
+}
+
+func (o *order) lines() (count int) {
+	for _, l := range o.lanes {
+		count += len(l.fresh) + len(l.lacking)
+	}
+	return count
 }

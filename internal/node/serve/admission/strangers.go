@@ -20,12 +20,14 @@ func (s *scheduler) welcome(st *stream) (provided int) {
 	case s.strangers[st.Role] != nil:
 	case !s.isStranger(c.role):
 		return 0
-	case len(s.strangers) < max(s.limits.Cores, maxOpening) && s.mayOpen(c):
+	case len(s.strangers) < s.mostStrangers() && s.mayOpen(c):
 		s.strangers[st.Role] = st
 		s.open(st)
 	}
 	return 1
 }
+
+func (s *scheduler) mostStrangers() int { return max(s.limits.Cores, maxOpening) }
 
 func (s *scheduler) mayOpen(c *class) bool {
 	return s.held+s.opening+len(s.strangers) < s.limitFor(c)
