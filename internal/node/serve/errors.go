@@ -113,7 +113,7 @@ func (j answers) takeError(message backend.Message) {
 	case e.Code == schema.WrongCatalog && (label == checkPart || label == readPart || label == guardPart || label == watchPart):
 		j.refuseCatalog()
 	case e.Code == outOfMemory && label == endPart && j.End == wire.Prepare:
-		j.refuse(wire.Aborted, "too many transactions across shards are committing on a shard at once")
+		j.refuse(wire.Aborted, reasonNoPlace)
 	case e.Code == noPrivilege && label == readPart:
 		j.server.config.Log.Error("a read that was judged inert has written; please report this", "role", j.open.Role)
 		j.replaceBackend("a read turned out to write")

@@ -8,3 +8,15 @@ func (s *Server) HasJudged(catalog uint64) bool {
 
 // WantCache counts as a crowd of reads.
 func (s *Server) WantCache() { s.groups.cached.count(cacheDemand) }
+
+// OccupyOwnConnections keeps the node from its PostgreSQL until release is called.
+func (s *Server) OccupyOwnConnections() (release func()) {
+	for range OwnBackends {
+		s.own.places <- struct{}{}
+	}
+	return func() {
+		for range OwnBackends {
+			<-s.own.places
+		}
+	}
+}

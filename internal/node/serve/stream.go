@@ -56,6 +56,7 @@ type stream struct {
 	tenureAtStart owners.Tenure
 	session
 	commits  commits.Stream
+	claim    *commits.Claim // for a place to be prepared in
 	settling settling
 	writer   holds.Writer
 
@@ -112,6 +113,7 @@ func (st *stream) run(request *wire.Request) {
 			break
 		}
 		j = &job{stream: st, Request: request}
+		j.arrival().awaitPlace()
 		j.arrival().awaitCatalog()
 		j.arrival().passHold()
 		j.arrival().awaitCommits()
@@ -121,6 +123,7 @@ func (st *stream) run(request *wire.Request) {
 	st.outlastCommits()
 	st.returnBackend()
 	j.noteEnd()
+	j.dropClaim()
 	st.server.moves.Rows.Leave(&st.writer)
 	last := j.reply()
 	last.commit = st.settling.commit

@@ -82,7 +82,7 @@ func (f *finisher) finish(ctx context.Context, d *duty.Duty, decision wire.Decis
 	if err == nil {
 		err = order.AwaitTurn(ctx, decision)
 	}
-	if err != nil {
+	if err != nil || !decision.Commit && order.Places.WasRefused(decision.GID) {
 		return 0, err
 	}
 	before := f.server.version.Load()

@@ -21,6 +21,8 @@ import (
 
 // Order knows the prepared parts on one primary, for one epoch.
 type Order struct {
+	// Places has a lock of its own, which may be taken under mu.
+	Places *Places
 	// pending is len(parts), so that a request takes no lock while there are none.
 	pending atomic.Int64
 	replies replyHolds
@@ -80,6 +82,7 @@ func (p *part) concerns(uses *footprint.Footprint) bool {
 func New(epoch wal.Epoch, inherited []string) *Order {
 	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*hold]struct{}{}, runs: map[*run]struct{}{}, suspended: map[string]footprint.Share{}}
 	o.spans, o.ending, o.stirred = map[string]wire.Span{}, map[string]*part{}, time.Now()
+	o.Places = newPlaces()
 	o.errands.byName, o.errands.grown = map[uint64]*errand{}, make(chan struct{})
 	for _, gid := range inherited {
 		o.add(gid, 0)
@@ -93,6 +96,7 @@ func (o *Order) add(gid string, proposed wire.Stamp) {
 		p.changes, p.counts = wire.FootprintOf(gid)
 		p.slice, p.isStep = wire.SliceOf(gid)
 		o.parts[gid] = p
+		o.Places.occupy(gid)
 		o.pending.Add(1)
 		o.overtake(p)
 		o.replies.notePart(p, nil)
@@ -159,6 +163,7 @@ func (o *Order) finished(gid string) {
 	defer o.mu.Unlock()
 	delete(o.suspended, gid)
 	delete(o.spans, gid)
+	o.Places.vacate(gid)
 	if p := o.parts[gid]; p != nil {
 		o.ending[gid] = p
 	}
