@@ -14,7 +14,7 @@ type meters struct {
 	request, commits, backend, turn, postgres, lock, group, gate waits.Meter
 
 	watches watch.Watches
-	slow    slowLog
+	slow    waits.LogQuota
 	// reading is held while statistics are read.
 	reading sync.Mutex
 }

@@ -34,6 +34,9 @@ type Session struct {
 	// Cancel and Terminate may be called at any time, from any goroutine, and must not block.
 	Cancel, Terminate func()
 
+	registry *Registry
+	delays   delays
+
 	// Only the session changes the rest, under mu, so it reads them freely.
 	mu                                      sync.Mutex
 	state, query, application               string
@@ -70,9 +73,11 @@ func (s *Session) Rest(status byte, application string) {
 	if s == nil {
 		return
 	}
+	now := time.Now()
+	s.endRequest(now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.state, s.application, s.waited = states[status], application, time.Now(); s.state == idle {
+	if s.state, s.application, s.waited = states[status], application, now; s.state == idle {
 		s.transaction = time.Time{}
 	}
 }

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/router/question"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/waits"
 )
 
 // RouterSlots is what a session's PID is divided by, to leave the index of its router.
@@ -46,14 +48,20 @@ type Registry struct {
 	// DialSiblings, if set, reaches the other processes that serve some of the router's clients, as in an upgrade.
 	// Deaf says that there is one which can't be asked.
 	DialSiblings func() (conns []net.Conn, deaf bool)
-	sessions     sync.Map
+	// Log, if set, gets a line for each request that took too long.
+	Log      *slog.Logger
+	quota    waits.LogQuota
+	sessions sync.Map
 }
 
-// Add lists a session until remove is called.
+// Add lists a session until it calls remove.
 func (r *Registry) Add(s *Session) (remove func()) {
-	s.connected = time.Now()
+	s.connected, s.registry = time.Now(), r
 	r.sessions.Store(s.PID, s)
-	return func() { r.sessions.CompareAndDelete(s.PID, s) }
+	return func() {
+		s.endRequest(time.Now())
+		r.sessions.CompareAndDelete(s.PID, s)
+	}
 }
 
 func (r *Registry) find(pid uint32) *Session {

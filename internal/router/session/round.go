@@ -209,8 +209,8 @@ func (s *session) sync(simple bool) error {
 
 func (s *session) ready() {
 	s.timeouts.ready = true
-	s.ResetWait()
 	s.Rest()
+	s.ResetWait()
 	s.settings.Report()
 	if s.mayNotify() {
 		s.notify()

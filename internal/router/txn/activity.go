@@ -5,10 +5,14 @@ import (
 	"strings"
 
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
 )
 
 // codeTold marks the notice of zoneproof.tell_router.
 const codeTold = "ZP0S1"
+
+// endNames say in the log what a request was.
+var endNames = [...]string{wire.Stay: "statement", wire.Commit: "commit", wire.Rollback: "rollback", wire.Prepare: "prepare"}
 
 // PID is the session's, as pg_backend_pid() gives it.
 func (s *State) PID() uint32 {
@@ -37,6 +41,7 @@ func (s *State) Rest() {
 	if !s.Tx.explicit {
 		s.told = nil
 	}
+	s.activity.WaitedForPrimary(s.Waiting.spent)
 	s.activity.Rest(s.Tx.Status(), s.Settings().Get("application_name", ""))
 }
 

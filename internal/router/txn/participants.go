@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/snapshot"
 	"zoneproof/internal/router/twophase"
 	"zoneproof/internal/wire"
@@ -19,7 +20,9 @@ func (co *Coordinator) commitAcross(writers []*part) error {
 		co.Tx.stake.ChangeSessionLocks()
 	}
 	co.carried.doubt()
+	began := time.Now()
 	durable, err := twophase.Commit(co.Interrupt.life, co.fleet, participants{co, writers}, &co.Tx.stake)
+	co.activity.Waited(activity.Wait{For: "commit across shards", Shard: writers[0].shard, Began: began, Ended: time.Now()})
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/share"
 	"zoneproof/internal/wire"
@@ -79,6 +80,7 @@ func (x *exchange) noteWait(reply *wire.Reply) {
 	x.co.heard.note(x.part.shard, now)
 	x.co.HearTime(reply, x.started, now)
 	x.part.visit.Waited += now.Sub(x.started)
+	x.co.activity.Waited(activity.Wait{For: endNames[x.request.End], Shard: x.part.shard, Began: x.started, Ended: now})
 	if x.part.visit.Overloaded = reply.Outcome == wire.Overloaded; x.part.visit.Overloaded {
 		x.co.seniority = seniority{}
 	}
