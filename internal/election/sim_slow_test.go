@@ -34,7 +34,9 @@ type handicap struct {
 	jitter millis
 	// late is how long it waits to run at every tick.
 	late millis
-	sick bool
+	// ledLate is added while it leads, and also lengthens its round trips and flushes.
+	ledLate millis
+	sick    bool
 	// queueing says that its clients come faster than it serves them.
 	queueing bool
 	queued   int // if that has left more than a few waiting
@@ -53,7 +55,7 @@ func (w *world) loses(from, to *host) bool {
 
 // transit is what handicaps add to a packet's way.
 func (w *world) transit(from, to *host) millis {
-	added := max(from.distance, to.distance) + to.lateness()
+	added := max(from.distance, to.distance) + to.lateness() + from.burden() + to.burden()
 	if w.loses(from, to) {
 		added += resend
 	}
@@ -67,9 +69,16 @@ func (h *host) lateness() millis {
 	return h.between(0, h.jitter)
 }
 
+func (h *host) burden() millis {
+	if h.node == nil || h.node.primary == nil {
+		return 0
+	}
+	return h.ledLate
+}
+
 func (n *node) flushTime() millis {
 	if n.primary != nil {
-		return n.flush + n.ledFlush
+		return n.flush + n.ledFlush + 2*n.burden()
 	}
 	return n.flush
 }
@@ -99,7 +108,7 @@ func (n *node) examine() {
 	if n.now-n.meters.sampled >= 4*tick {
 		n.meters.load, n.meters.sampled = n.load(), n.now
 	}
-	r := preference.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: (n.late + n.lateness()).duration(), Load: n.meters.load}
+	r := preference.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: (n.late + n.burden() + n.lateness()).duration(), Load: n.meters.load}
 	if n.queueing {
 		r.Queued = max(n.queued, 20)
 	}

@@ -122,7 +122,7 @@ type Fitness struct {
 	Load  Load                 `cbor:"4,keyasint,omitzero"`
 	// Usual is the Load, smoothed.
 	Usual Load `cbor:"10,keyasint,omitzero"`
-	// Record is the wait for its own disk and cores that last made it hand over.
+	// Record is the wait for its own disk and process that last made it hand over.
 	// It may look well again only because the load has left it.
 	Record time.Duration `cbor:"5,keyasint,omitempty"`
 	// Behind says that it has too much to replay to take over at once.
@@ -155,6 +155,8 @@ func (f Fitness) ownWait() time.Duration { return f.Flush + statements*f.Late }
 type gauges struct {
 	links [seats]linkGauge
 	late  window
+	// worstLate is the most that the seat has lately been.
+	worstLate time.Duration
 }
 
 type linkGauge struct {
@@ -206,6 +208,7 @@ func (a *Advisor) Examine(r Readings) {
 	f.Yields = a.verdict.recentYields()
 	a.gauges.late.add(r.Late)
 	f.Late = a.gauges.late.median()
+	a.gauges.worstLate = max(f.Late, time.Duration(lateMemory*float64(a.gauges.worstLate)))
 	for _, seat := range a.self.Peers() {
 		g := &a.gauges.links[seat]
 		g.add(r.Links[seat])

@@ -56,14 +56,8 @@ func (a *Advisor) weigh(elapsed time.Duration) {
 	needed := a.evidenceNeeded()
 	for _, seat := range a.self.Peers() {
 		excess := -mostPerTick
-		if own, other := own, a.delayOf(seat); a.comparable() {
-			if !a.coresCount(seat) {
-				own.machine -= max(a.queueOf(a.self)-a.queueOf(seat), 0)
-			}
-			if a.leads() {
-				other.machine = max(other.machine, a.fitnessOf(seat).Record)
-			}
-			excess = min(max(own.excessOver(other), -mostPerTick), mostPerTick)
+		if a.comparable() {
+			excess = min(max(a.excessOver(seat), -mostPerTick), mostPerTick)
 		}
 		if excess > 0 {
 			excess = time.Duration(float64(excess) * float64(excess) / float64(mostPerTick))
@@ -215,7 +209,7 @@ func (a *Advisor) canTakeOver(seat Seat) bool {
 // the records stop it once it has tried each seat.
 func (a *Advisor) Yielded() {
 	if v := &a.verdict; v.slow || v.swamped >= swampedAfter {
-		v.record, v.strikes, v.since = a.fitness.ownWait(), min(v.strikes+1, maxStrikes), 0
+		v.record, v.strikes, v.since = a.fitness.ownWait()+a.burden().network, min(v.strikes+1, maxStrikes), 0
 		a.fitness.Record = v.record
 	}
 }
