@@ -29,10 +29,10 @@ type trunk struct {
 	surplus             atomic.Int64
 	// drag is nil unless it has one.
 	drag atomic.Pointer[float64]
-	// load counts its sessions.
-	load      atomic.Int64
-	lingering protocol.Lingering
-	watched   watched
+	// load counts its sessions, and owed those that wait for an answer.
+	load, owed atomic.Int64
+	lingering  protocol.Lingering
+	watched    watched
 
 	mu sync.Mutex
 	// lanes is nil once the link has ended.
