@@ -45,18 +45,25 @@ func newOwnPool(postgres Postgres) *ownPool {
 }
 
 // withOwn runs work on one of the node's connections to the duty's PostgreSQL. Much of that grows with the
-// schema or the data, so work that runs out of time gets twice as much at its next try.
+// schema or the data, so work that runs out of time gets twice as much at its next try. Its wait for a connection
+// has a limit of its own. If that counted, a long queue would cut short all that it let in, and each time lose the connection.
 func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
 	if d.Postgres == nil {
 		return result, duty.ErrEnded
 	}
+	waiting, stop := context.WithTimeout(d.Postgres, o.timeout)
+	defer stop()
+	if err := o.enter(waiting); err != nil {
+		return result, err
+	}
+	defer o.leave()
 	kind, began := reflect.ValueOf(work).Pointer(), time.Now()
 	o.mu.Lock()
 	overruns := o.overruns[kind]
 	o.mu.Unlock()
 	ctx, cancel := context.WithTimeout(d.Postgres, o.timeout<<overruns)
 	defer cancel()
-	result, err = withOwnUntil(ctx, o, d, work)
+	result, err = runOwn(ctx, o, d, work)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -69,12 +76,27 @@ func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn
 
 // withOwnUntil sets no time limit. Its context must end with the duty's PostgreSQL.
 func withOwnUntil[T any](ctx context.Context, o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
+	if err := o.enter(ctx); err != nil {
+		return result, err
+	}
+	defer o.leave()
+	return runOwn(ctx, o, d, work)
+}
+
+// enter waits for a place, in the order of arrival.
+func (o *ownPool) enter(ctx context.Context) error {
 	select {
 	case o.places <- struct{}{}:
-		defer func() { <-o.places }()
+		return nil
 	case <-ctx.Done():
-		return result, ctx.Err()
+		return ctx.Err()
 	}
+}
+
+func (o *ownPool) leave() { <-o.places }
+
+// runOwn needs a place.
+func runOwn[T any](ctx context.Context, o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
 	for {
 		conn := o.take(d.Postgres)
 		reused := conn != nil
@@ -107,7 +129,7 @@ func (o *ownPool) giveBack(conn ownConn) {
 	if conn.since = time.Now(); !conn.IsClosed() {
 		o.put(conn)
 	}
-	<-o.places
+	o.leave()
 }
 
 func (o *ownPool) take(run context.Context) *pgconn.PgConn {

@@ -36,3 +36,20 @@ func TestOwnWorkThatOutgrowsItsTimeStillEnds(t *testing.T) {
 	}
 	require.NoError(t, err)
 }
+
+func TestOwnWorkGetsAllItsTimeAfterAQueue(t *testing.T) {
+	t.Parallel()
+	s := &Server{own: newOwnPool(pgtest.Start(t, pgtest.Options{}))}
+	defer s.own.close()
+	release, freed := s.OccupyOwnConnections(), make(chan time.Time, 1)
+	time.AfterFunc(100*time.Millisecond, func() {
+		freed <- time.Now()
+		release()
+	})
+	deadline, err := withOwn(s.own, &duty.Duty{Postgres: t.Context()}, func(ctx context.Context, _ *pgconn.PgConn) (time.Time, error) {
+		deadline, _ := ctx.Deadline()
+		return deadline, nil
+	})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, deadline.Sub(<-freed), ownTimeout)
+}

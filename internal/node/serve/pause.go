@@ -59,16 +59,14 @@ func (l *pauseLocks) set(own *ownPool, d *duty.Duty, step schema.PauseLock, pid,
 
 // borrow is for work that outlasts a call of withOwn. GiveBack must follow.
 func (o *ownPool) borrow(ctx context.Context, d *duty.Duty) (ownConn, error) {
-	select {
-	case o.places <- struct{}{}:
-	case <-ctx.Done():
-		return ownConn{}, ctx.Err()
+	if err := o.enter(ctx); err != nil {
+		return ownConn{}, err
 	}
 	var conn *pgconn.PgConn
 	var err error
 	if conn = o.take(d.Postgres); conn == nil {
 		if conn, err = o.connect(ctx); err != nil {
-			<-o.places
+			o.leave()
 			return ownConn{}, err
 		}
 	}
