@@ -24,6 +24,8 @@ The EOF in the audit's `damaged-page` fault was not tried again.
 
 A router holds a request for up to 9 s, and the sale's checker allows 10 s for that and the statement's own work. The vouch in `dev restores` takes about 7 s. A slower one would leave a held statement one second, which fits that no node logged a long one. This is a guess.
 
+[A node's scheduler](scheduler-costs-the-square-of-its-waiters.md) has since been found to cause such waits, and routers now [log what each waited for](../decisions/every-queue.md).
+
 ## A load that costs its primary the lead
 
 Three loads of twelve `COPY`s and a `VACUUM FREEZE`, of 0.4 to 0.9 GB, ran beside 12 to 40 busy loops. None had an error or a failover. Loads of 10 GB were not tried again.
