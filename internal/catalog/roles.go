@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Role is a role that may log in. Superusers are never listed.
 type Role struct {
@@ -68,3 +71,12 @@ func (c *Catalog) Current(login Role) Role {
 	}
 	return Role{}
 }
+
+// Lasts reports whether a role could log in again as it did, unless its password has expired.
+func (c *Catalog) Lasts(login Role) bool {
+	now := c.Current(login)
+	return now.Name != "" && !now.Barred && now.PasswordSince <= login.LoggedIn
+}
+
+// Expired reports whether its password has.
+func (r Role) Expired(now time.Time) bool { return r.ValidUntil != 0 && now.Unix() >= r.ValidUntil }

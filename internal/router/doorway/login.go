@@ -6,7 +6,6 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/door/protocol"
-	"zoneproof/internal/router/doorway/ticket"
 )
 
 // Client is the address that the door gives for its client.
@@ -60,7 +59,7 @@ func (l *Lane) sendTicket(cancelKey []byte) {
 // lacksTicket reports whether no router would honour the session's. Like one of PostgreSQL's, it goes on where it is.
 func (l *Lane) lacksTicket() bool {
 	if known := l.door.doors.Cluster.Catalog(); known != l.catalog && l.role.Name != "" {
-		l.catalog, l.ticketEnded = known, !ticket.Lasts(l.role, known)
+		l.catalog, l.ticketEnded = known, !known.Lasts(l.role)
 	}
 	return l.ticketEnded
 }

@@ -81,6 +81,16 @@ func (f *Fleet) TryCatalog(ctx context.Context) Standing {
 	return Unled
 }
 
+// ConfirmForLogin is that of a frontend.Cluster.
+func (f *Fleet) ConfirmForLogin(ctx context.Context, adminOnly bool) (confirmed bool, err error) {
+	t := Ticket{Arrived: time.Now()}
+	if standing := f.TryCatalog(ctx); standing != Doubtful || adminOnly {
+		return standing == Confirmed, nil
+	}
+	err = f.ConfirmCatalog(ctx, t)
+	return err == nil, err
+}
+
 func (f *Fleet) anyAdmitting() bool {
 	return slices.ContainsFunc(f.joined(), func(s *shard) bool { return s.view.Load().turn != 0 })
 }

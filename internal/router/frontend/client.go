@@ -26,6 +26,8 @@ type Client struct {
 	// AdminOnly says that the client gave AdminSetting. It may have been let in
 	// while the router is full or cut off, so it must run admin functions only.
 	AdminOnly bool
+	// Unconfirmed says that no primary has confirmed the catalog by which it logged in.
+	Unconfirmed bool
 	// PID is the one in its cancel key.
 	PID uint32
 	// Lane is nil unless the client is behind a door.

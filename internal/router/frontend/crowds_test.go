@@ -77,7 +77,7 @@ func TestClientsThatReadNoAnswerGiveUpTheRoomForLargeMessages(t *testing.T) {
 	require.Eventually(t, func() bool { return <-run(t, other, large) == nil }, 30*time.Second, 100*time.Millisecond)
 }
 
-type crashingCluster struct{}
+type crashingCluster struct{ Cluster }
 
 func (crashingCluster) LatestCatalog(context.Context) *catalog.Catalog { panic("a bug") }
 func (crashingCluster) Contact() context.Context                       { return context.Background() }

@@ -91,9 +91,12 @@ func (a *authenticator) authenticate(c *Client, user string, roles []catalog.Rol
 	if err := c.challenge(&pgproto3.AuthenticationSASLContinue{Data: []byte(answer)}, &final); err != nil {
 		return catalog.Role{}, err
 	}
-	expired := role.ValidUntil != 0 && time.Now().Unix() >= role.ValidUntil
-	if answer, err = conversation.Step(string(final.Data)); err != nil || !conversation.Valid() || role.Name == "" || expired {
-		return catalog.Role{}, fatal("28P01", `password authentication failed for user "`+user+`"`, "")
+	if answer, err = conversation.Step(string(final.Data)); err != nil || !conversation.Valid() || role.Name == "" || role.Expired(time.Now()) {
+		failed := `password authentication failed for user "` + user + `"`
+		if c.Unconfirmed { // the password may be newer than the catalog
+			return catalog.Role{}, fatal("57P03", failed+", by a catalog that no primary has confirmed", hintAnotherRouter)
+		}
+		return catalog.Role{}, fatal("28P01", failed, "")
 	}
 	c.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(answer)})
 	c.Send(&pgproto3.AuthenticationOk{})

@@ -36,6 +36,9 @@ const (
 type Cluster interface {
 	// LatestCatalog is nil if the router has never had one.
 	LatestCatalog(ctx context.Context) *catalog.Catalog
+	// ConfirmForLogin reports whether that has all the DDL that was acknowledged before the call.
+	// It fails unless it has, or no shard has a primary, or the client is an operator's command.
+	ConfirmForLogin(ctx context.Context, adminOnly bool) (confirmed bool, err error)
 	// Contact ends when the router is cut off.
 	Contact() context.Context
 }
@@ -218,9 +221,9 @@ func (s *server) handshake(ctx context.Context, client *Client) error {
 	if _, err := s.admissible(ctx, client, s.Counts.clients.Load()+1); err != nil {
 		return err
 	}
-	known := s.Cluster.LatestCatalog(ctx)
-	if known == nil {
-		return fatal("57P03", "this router is starting, and has not reached a shard yet", hintAnotherRouter)
+	known, err := s.catalogFor(ctx, client)
+	if err != nil {
+		return err
 	}
 	if client.Role, err = s.logIn(client, start.user, known); err != nil {
 		return err
@@ -233,6 +236,26 @@ func (s *server) handshake(ctx context.Context, client *Client) error {
 	}
 	client.Role.LoggedIn = known.Version
 	return nil
+}
+
+// catalogFor returns the one that judges a login. A session that only moves here would have outlasted a change of its role, and waits for no primary.
+func (s *server) catalogFor(ctx context.Context, client *Client) (*catalog.Catalog, error) {
+	known := s.Cluster.LatestCatalog(ctx)
+	if known == nil {
+		return nil, fatal("57P03", "this router is starting, and has not reached a shard yet", hintAnotherRouter)
+	}
+	if client.TakenOver() {
+		return known, nil
+	}
+	confirmed, err := s.Cluster.ConfirmForLogin(ctx, client.AdminOnly)
+	switch {
+	case ctx.Err() != nil:
+		return nil, errStopping
+	case err != nil:
+		return nil, fatal("57P03", "no primary has confirmed this router's list of roles", hintAnotherRouter)
+	}
+	client.Unconfirmed = !confirmed
+	return s.Cluster.LatestCatalog(ctx), nil
 }
 
 const hintAnotherRouter = "Use another router."

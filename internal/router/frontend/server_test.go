@@ -43,8 +43,9 @@ type router struct {
 	net.Listener
 }
 
-func (r *router) LatestCatalog(context.Context) *catalog.Catalog { return r.known.Load() }
-func (r *router) Contact() context.Context                       { return r.contact }
+func (r *router) LatestCatalog(context.Context) *catalog.Catalog    { return r.known.Load() }
+func (*router) ConfirmForLogin(context.Context, bool) (bool, error) { return true, nil }
+func (r *router) Contact() context.Context                          { return r.contact }
 
 func (r *router) Accept() (net.Conn, error) {
 	conn, err := r.Listener.Accept()

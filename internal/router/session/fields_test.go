@@ -45,7 +45,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 		},
 		snapshots.Type: {pinning: "dumped", disposable: "co onTrial observers"},
 		reflect.TypeFor[guc.Session](): {
-			carried: "token reported startup stored committed customs", pinning: "session current", disposable: "shared backends client",
+			carried: "token reported startup given provisional adminOnly stored committed customs", pinning: "session current", disposable: "shared backends client",
 		},
 		reflect.TypeFor[execute.Session](): {
 			pinning: "merged constraints", disposable: "consumer runs", parts: "placer",

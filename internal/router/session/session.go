@@ -135,7 +135,7 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s.exec, s.overlaps, s.co, s.settings = exec, execute.Overlaps(exec), co, &s.Config
 	s.carry(client, co, exec)
 	s.listHot(client, co, exec)
-	login := txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.Lane != nil && client.Lane.TakesOver()}
+	login := txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.TakenOver(), Unconfirmed: client.Unconfirmed}
 	s.serve(login, srv.checkLimit(ctx, client.Role, login))
 }
 

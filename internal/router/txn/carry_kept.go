@@ -58,12 +58,10 @@ func (c *Carried) hear(shard int, reply *wire.Reply) {
 // Keeps adds to a list what has changed since the last call.
 func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 	co, k := c.co, &c.kept
-	if first := k.settings == (guc.Lasting{}); first {
-		if stored := co.Config.EncodeStored(); stored != nil {
-			keeps = append(keeps, protocol.Keep{Key: []byte{resume.KeptStored}, Value: stored})
-		}
-	}
 	if settings := co.Config.Lasting(false); settings != k.settings {
+		if k.settings == (guc.Lasting{}) || k.settings.Provisional() {
+			keeps = append(keeps, protocol.Keep{Key: []byte{resume.KeptStored}, Value: co.Config.EncodeStored()})
+		}
 		k.settings, keeps = settings, append(keeps, protocol.Keep{Key: []byte{resume.KeptSettings}, Value: settings.Encode(&co.Config)})
 	}
 	if text := co.token.Widest(co.Config.ReportedToken()); text != k.token {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -106,7 +107,7 @@ func (co *Coordinator) Rights(proof Proof) (catalog.Acting, error) {
 	if err := co.prove(proof); err != nil {
 		return catalog.Acting{}, err
 	}
-	if err := co.CheckLogin(); err != nil {
+	if err := cmp.Or(co.reviewLogin(), co.CheckLogin()); err != nil {
 		return catalog.Acting{}, err
 	}
 	return co.Acting()

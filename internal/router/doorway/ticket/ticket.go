@@ -112,18 +112,12 @@ func (o *Office) Redeem(door Door, ticket []byte, known *catalog.Catalog, now ti
 		return catalog.Role{}, errExpired
 	case known.Version < g.LoggedIn:
 		return catalog.Role{}, ErrTooNew
-	case !Lasts(login, known):
+	case !known.Lasts(login):
 		return catalog.Role{}, errRole
 	}
 	role := known.Current(login)
 	role.LoggedIn = known.Version
 	return role, nil
-}
-
-// Lasts reports whether a role could log in again as it did.
-func Lasts(login catalog.Role, known *catalog.Catalog) bool {
-	now := known.Current(login)
-	return now.Name != "" && !now.Barred && now.PasswordSince <= login.LoggedIn
 }
 
 func (o *Office) verify(ticket []byte) (g grant, _ error) {

@@ -12,16 +12,20 @@ import (
 
 // Lasting names the settings that a session has between transactions. It is comparable.
 type Lasting struct {
-	values  *setting.Values
-	customs int
+	values      *setting.Values
+	customs     int
+	provisional bool
 }
+
+// Provisional is as in a [Session].
+func (l Lasting) Provisional() bool { return l.provisional }
 
 // Lasting returns those that would follow the transaction's commit, or else its rollback.
 func (st *Session) Lasting(committed bool) Lasting {
 	if committed {
-		return Lasting{st.session, len(st.customs)}
+		return Lasting{st.session, len(st.customs), st.provisional}
 	}
-	return Lasting{st.committed, len(st.customs)}
+	return Lasting{st.committed, len(st.customs), st.provisional}
 }
 
 // Changes reports whether those two differ.
@@ -35,13 +39,20 @@ func (st *Session) Unreported() bool {
 // ReportedToken is the last that the client was told.
 func (st *Session) ReportedToken() string { return st.reported.token }
 
-// These begin the notes that give a version for the session's role, and for the one that RESET returns to.
-// They stand among the custom names, where release 0.4.0 skips them.
-const roleNote, startupRoleNote = "role ", "startup role "
+// Notes stand among the custom names, where release 0.4.0 skips them.
+const (
+	// A version follows these, for the session's role and for the one that RESET returns to.
+	roleNote, startupRoleNote = "role ", "startup role "
+	provisionalNote           = "provisional"
+)
 
 // Encode lists notes and the custom names, an empty string, and then names and values. Each string ends in a zero byte.
 func (l Lasting) Encode(of *Session) (encoded []byte) {
-	texts := slices.Concat(noteRole(roleNote, l.values), noteRole(startupRoleNote, of.startup), of.customs, []string{""})
+	texts := slices.Concat(noteRole(roleNote, l.values), noteRole(startupRoleNote, of.startup), of.customs)
+	if l.provisional {
+		texts = append(texts, provisionalNote)
+	}
+	texts = append(texts, "")
 	for _, own := range []string{setting.ReadFrom, setting.IdleLockTimeout} {
 		texts = append(texts, own, l.values.ShowOwn(own))
 	}
@@ -101,6 +112,8 @@ func (st *Session) Adopt(encoded []byte) error {
 			since, err = st.readRoleNote(text)
 		} else if text, is := strings.CutPrefix(name, startupRoleNote); is {
 			startupSince, err = st.readRoleNote(text)
+		} else if name == provisionalNote {
+			st.provisional = true
 		} else {
 			err = st.define(name)
 		}
@@ -111,7 +124,7 @@ func (st *Session) Adopt(encoded []byte) error {
 	st.session = setting.Defaults
 	for st.End(true); len(f.Rest) > 0; {
 		given := readSetting(&f)
-		if err := st.startGiven(given, Checks{Ask: !slices.Contains(st.startup.List, given), Moved: true}); err != nil {
+		if err := st.startGiven(given, Checks{Ask: !st.provisional && !slices.Contains(st.startup.List, given), Moved: true}); err != nil {
 			return err
 		}
 	}

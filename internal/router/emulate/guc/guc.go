@@ -76,6 +76,10 @@ type Session struct {
 	reported reportState
 	// startup is what RESET returns to.
 	startup *setting.Values
+	// given are those of the startup message.
+	given []wire.Setting
+	// provisional and adminOnly are as in [Checks].
+	provisional, adminOnly bool
 	// stored are those of its values that are the role's or the database's.
 	stored []wire.Setting
 	// committed is how the transaction began, and session how it would end if
@@ -145,11 +149,13 @@ type spellingKey struct {
 type Checks struct {
 	// Ask says that a shard can do it, and Moved that the session comes from another router.
 	Ask, Moved bool
+	// Provisional says that StartAgain must come before any reaches a shard. None ever does if the session is AdminOnly.
+	Provisional, AdminOnly bool
 }
 
 // Start applies the settings of the startup message, and the stored ones.
 func (st *Session) Start(startup, stored []wire.Setting, how Checks) error {
-	if how.Ask {
+	if st.given, st.provisional, st.adminOnly = startup, how.Provisional, how.AdminOnly; how.Ask {
 		st.learnDefaults()
 	}
 	for _, given := range startup {
@@ -160,6 +166,28 @@ func (st *Session) Start(startup, stored []wire.Setting, how Checks) error {
 	err := st.applyStored(stored, how)
 	st.startup = st.committed
 	return err
+}
+
+// Provisional reports whether the session still needs StartAgain.
+func (st *Session) Provisional() bool { return st.provisional }
+
+// StartAgain is Start, with the stored settings as they are now and with all checks. The session has changed only the router's own.
+func (st *Session) StartAgain(stored []wire.Setting) error {
+	if st.adminOnly {
+		st.provisional = false
+		return nil
+	}
+	before := *st
+	st.session, st.stored = setting.Defaults, nil
+	st.End(true)
+	err := st.Start(st.given, stored, Checks{Ask: true})
+	if err != nil {
+		*st = before
+		return err
+	}
+	st.session = st.session.Like(setting.ReadFrom, before.session).Like(setting.IdleLockTimeout, before.session)
+	st.End(true)
+	return nil
 }
 
 func (st *Session) startSetting(name, value string, how Checks) (err error) {

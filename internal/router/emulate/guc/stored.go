@@ -17,7 +17,7 @@ func (st *Session) applyStored(stored []wire.Setting, how Checks) error {
 		}
 		if err := st.startGiven(given, how); err == nil {
 			st.stored = append(st.stored, given)
-		} else if e := pgmsg.AsPgError(err); refusesValue(e.Code) {
+		} else if e := pgmsg.AsPgError(err); RefusesValue(e.Code) {
 			st.client.Output().Warn(e)
 		} else {
 			return err
@@ -26,8 +26,8 @@ func (st *Session) applyStored(stored []wire.Setting, how Checks) error {
 	return nil
 }
 
-// refusesValue tells those errors from the ones of a shard that could not answer.
-func refusesValue(code string) bool {
+// RefusesValue tells the errors of a bad setting from those of a shard that could not answer.
+func RefusesValue(code string) bool {
 	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42") || code == "54000"
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/effect"
 )
@@ -33,10 +34,24 @@ func (s *Env) Admit(p *plan.Plan, err error) error {
 	if err := cmp.Or(s.CheckMoved(), s.CheckLogin()); err != nil {
 		return err
 	}
+	if s.Config.Provisional() && !s.AdminOnly && needsConfirmedLogin(p) {
+		return s.Co.ConfirmLogin()
+	}
 	if err := s.CheckRole(s.Settings()); err != nil && !leadsToAnotherRole(p) {
 		return err
 	}
 	return nil
+}
+
+// needsConfirmedLogin is false of what the router answers with no primary.
+func needsConfirmedLogin(p *plan.Plan) bool {
+	switch p.Kind {
+	case plan.Set, plan.Reset, plan.Show:
+		return !setting.IsOwn(p.Name)
+	case plan.Streams:
+		return false
+	}
+	return ProofFor(p.Kind) == txn.ByPrimary
 }
 
 // leadsToAnotherRole is true of what a session may need to leave a role that it has lost. None of it reads or writes a table.

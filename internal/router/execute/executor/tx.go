@@ -42,6 +42,7 @@ type Tx interface {
 	// These check the session's role for what no shard will.
 	Rights(proof txn.Proof) (catalog.Acting, error)
 	CheckListener() error
+	ConfirmLogin() error
 
 	// These keep a shard key's values rising.
 	TakeKeys(order sequence.Order) ([][]byte, waits.Moment, error)
