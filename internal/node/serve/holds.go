@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"slices"
 
 	"zoneproof/internal/chans"
@@ -56,15 +57,26 @@ func (j arrival) passHold() {
 		return
 	}
 	rows := &j.server.moves.Rows
-	j.writer.Midway = !j.first || j.open.Joins
+	j.writer.Midway, j.writer.Waits = !j.first || j.open.Joins, false
 	if !writes || rows.Enter(&j.writer, hashes) == nil && j.commits.StepAhead(hashes) == nil {
 		return
 	}
+	j.writer.Waits = j.waitsForRows()
 	enter := func() <-chan struct{} { return rows.Enter(&j.writer, hashes) }
 	j.sitOut(enter, wire.LongestHold)
 	j.outlast(func() <-chan struct{} {
 		return cmp.Or(enter(), j.commits.StepAhead(hashes)) // which is there before its hold is lifted
 	}, j.first)
+}
+
+var plainInsert, lockingClause = regexp.MustCompile(`(?i)^\s*insert\b`), regexp.MustCompile(`(?i)\b(select|table|skip|nowait)\b`)
+
+// waitsForRows is true only of inserts that run no query and no code, and so can't skip a locked row, or fail for one.
+func (j arrival) waitsForRows() bool {
+	maySkip := func(step wire.Step) bool {
+		return step.SQL != "" && step.Flags&wire.NoSnapshot == 0 && (!plainInsert.MatchString(step.SQL) || lockingClause.MatchString(step.SQL))
+	}
+	return j.first && !slices.ContainsFunc(j.Steps, maySkip) && !j.mayComputeKeys()
 }
 
 // EndForStep is for a move that may end its slice's writers.

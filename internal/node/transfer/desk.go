@@ -133,7 +133,7 @@ func (d *Desk) partFor(node Node, call *wire.MoveCall) (*part, error) {
 	p := &part{name: call.Part, move: call.Move}
 	p.life, p.end = node.Tie()
 	p.idle = time.AfterFunc(idlePatience, func() { p.end(errNoPart) })
-	context.AfterFunc(p.life, p.close)
+	context.AfterFunc(p.life, func() { p.close(d, node) })
 	d.part = p
 	return p, nil
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,6 +30,7 @@ const (
 	draining
 	held
 	deleting
+	prepared
 )
 
 // part is one shard's share of a step, until it is prepared.
@@ -45,6 +47,8 @@ type part struct {
 	stage stage
 	conn  *pgconn.PgConn
 	*session
+	// xid is that of its transaction.
+	xid   string
 	slice owners.Range
 	giver *giver
 	taker *taker
@@ -134,10 +138,11 @@ func (p *part) handOver(d *Desk, node Node, call *wire.MoveCall) error {
 	if err := p.write(p.life, fmt.Sprintf("SELECT zoneproof.hand_over(%s, %d, %d, %d, %d)", pgsql.Literal(string(known)), p.slice.First, p.slice.Last, p.move.From, p.move.To)); err != nil {
 		return err
 	}
-	facts, err := p.first(p.life, "SELECT xid(pg_snapshot_xmin(pg_current_snapshot())), pg_sequence_last_value('zoneproof.entry_floor')")
+	facts, err := p.first(p.life, "SELECT xid(pg_snapshot_xmin(pg_current_snapshot())), pg_sequence_last_value('zoneproof.entry_floor'), pg_current_xact_id()")
 	switch {
 	case err != nil:
 	case node.Shard() == p.move.From:
+		p.xid = facts[2]
 		// Each seat then shows that the step may have followed, whatever a vouch loses (rule 35).
 		if err := node.AwaitAllSeats(p.life); err != nil {
 			return err
@@ -215,6 +220,7 @@ func (p *part) prepare(node Node, call *wire.MoveCall) (answer wire.Moved, _ err
 	defer cancel()
 	answer.Stamp = node.Prepare(call.GID, func() { _, err = column(ctx, p.conn, "PREPARE TRANSACTION "+pgsql.Literal(call.GID)) })
 	if err == nil {
+		p.stage = prepared
 		_, err = column(ctx, p.conn, "SELECT pg_stat_force_next_flush()")
 	}
 	if err != nil {
@@ -234,11 +240,35 @@ func preparing(life context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(life), preparePatience)
 }
 
-// close rolls back what is not prepared.
-func (p *part) close() {
+// close rolls back what is not prepared. Rows that it has deleted stay locked until PostgreSQL has done that, and SKIP LOCKED would pass them over.
+func (p *part) close(d *Desk, node Node) {
+	if undoing := p.hangUp(d); undoing != nil {
+		awaitEnd(node, p.xid)
+		undoing.Lift()
+	}
+}
+
+// awaitEnd returns once a transaction is over, or its PostgreSQL is.
+func awaitEnd(node Node, xid string) {
+	const interval = 2 * time.Millisecond
+	for ; ; time.Sleep(interval) {
+		ended, err := node.Own(func(ctx context.Context, own *pgconn.PgConn) ([]string, error) {
+			return column(ctx, own, "SELECT 1 WHERE pg_xact_status($1) IS DISTINCT FROM 'in progress'", []byte(xid))
+		})
+		if len(ended) > 0 || errors.Is(err, context.Canceled) {
+			return
+		}
+	}
+}
+
+// hangUp returns a hold that takes the place of the part's own, if that leaves deletes to undo.
+func (p *part) hangUp(d *Desk) (undoing *holds.Hold) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle.Stop()
+	if p.stage == deleting {
+		undoing = d.Rows.Begin(p.slice, holds.Skippers)
+	}
 	p.lift()
 	if p.giver != nil {
 		p.giver.stop()
@@ -246,4 +276,5 @@ func (p *part) close() {
 	if p.conn != nil {
 		hangUp(p.conn)
 	}
+	return undoing
 }

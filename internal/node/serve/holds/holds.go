@@ -22,6 +22,8 @@ type Writer struct {
 	Transaction interface{ EndForStep() }
 	// Midway says that it may have locks already, here or on another shard.
 	Midway bool
+	// Waits says that its next request is proved to wait for any row that it finds locked.
+	Waits bool
 
 	entered bool
 	hashes  owners.Range
@@ -35,6 +37,8 @@ const (
 	Nobody Keeps = iota
 	Newcomers
 	Everybody
+	// Skippers follows a step that was given up, until its deletes are undone. It keeps out whoever might take their locks for a client's.
+	Skippers
 )
 
 // Hold is that of one slice.
@@ -66,9 +70,9 @@ func (h *Holds) Enter(w *Writer, hashes ...owners.Range) <-chan struct{} {
 	return nil
 }
 
-var newcomer Writer
+var newcomer = Writer{Waits: true}
 
-// Ahead returns what Enter would for a new writer, and admits none.
+// Ahead returns what Enter would for a new writer that waits, and admits none.
 func (h *Holds) Ahead(hashes ...owners.Range) <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -77,7 +81,7 @@ func (h *Holds) Ahead(hashes ...owners.Range) <-chan struct{} {
 
 func (h *Holds) ahead(w *Writer, hashes []owners.Range) <-chan struct{} {
 	for _, hold := range h.holds {
-		kept := hold.keeps == Everybody || hold.keeps == Newcomers && !w.Midway
+		kept := hold.keeps == Everybody || hold.keeps == Newcomers && !w.Midway || hold.keeps == Skippers && !w.Waits
 		if _, older := hold.older[w]; kept && !older && slices.ContainsFunc(hashes, hold.slice.Overlaps) {
 			return hold.lifted
 		}
