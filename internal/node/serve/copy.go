@@ -18,6 +18,7 @@ func (j *job) copies() bool { return len(j.Steps) > 0 && j.Steps[len(j.Steps)-1]
 // queueCopy runs the unnamed portal, which is a COPY FROM STDIN.
 func (j queuing) queueCopy(step *wire.Step) {
 	b, flags, label := j.backend, step.Flags|j.portals[""], stepPart
+	j.noteSetval(flags&wire.CallsSetval != 0)
 	if j.beginWatch(flags); j.watch != nil {
 		label = guardedPart
 	}

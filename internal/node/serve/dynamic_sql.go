@@ -43,6 +43,7 @@ func (j queuing) endWatch() {
 	}
 	j.watch = nil
 	if watch.MaySetSequence() { // which its router can't know
+		j.noteSetval(true)
 		time.Sleep(wire.SetvalPause)
 	}
 	findings, verdicts := watch.Findings(), j.server.verdicts

@@ -161,7 +161,7 @@ func (s *session) notePortal(name string, flags wire.StepFlags) {
 
 func (j queuing) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) {
 	b := j.backend
-	switch {
+	switch j.noteSetval(flags&wire.CallsSetval != 0); {
 	case flags&guardFlags == 0 || j.maintenance:
 		b.Execute(stepPart, portal, maxRows)
 	case flags&wire.DDL != 0:

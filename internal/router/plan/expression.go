@@ -150,6 +150,7 @@ func (a *analysis) call(n *confine.Namespace, name ast.Name, node *pg.FuncCall) 
 	noteInternalCall(a.Findings, name, node)
 	switch plain {
 	case "setval":
+		a.Add(effect.CallsSetval)
 		a.draws.checkSetval(node.GetArgs())
 	case "pg_input_is_valid", "pg_input_error_info":
 		a.code.runNamedType(n, node.GetArgs())
@@ -160,7 +161,7 @@ func (a *analysis) call(n *confine.Namespace, name ast.Name, node *pg.FuncCall) 
 	case "next_identity":
 		a.Add(effect.NeedsHome, effect.Writes, effect.Draws, effect.UsesHomeSequence)
 	case "setval":
-		a.Add(effect.Writes, effect.SetsSequence)
+		a.Add(effect.Writes, effect.SetsSequence, effect.CallsSetval)
 		a.draws.noteOrder("setval", nil) // of any sequence
 	case checksClock:
 		a.Add(effect.HiddenClock)

@@ -77,6 +77,8 @@ const (
 	// Continues says that the Answer goes only as far as the commit. It comes with an Unknown
 	// that is meant only for routers of release 0.3.0, which would take that for the whole.
 	Continues
+	// Lasting says that the next round may have done what no rollback undoes, and so must not run again.
+	Lasting
 )
 
 // Has reports whether any of some flags is set.

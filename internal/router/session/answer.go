@@ -39,7 +39,7 @@ func (c *carried) addAnswer(state *resume.State, tail []byte) {
 
 // canStartOver reports whether a bookmark leaves the session as it was before the round, should its commit not be applied.
 func (c *carried) canStartOver(state *resume.State) bool {
-	return c.rounds == 1 && !c.state.Flags.Has(^resume.Unreported) && c.state.Commit.Claim == state.Commit.Claim &&
+	return c.rounds == 1 && c.s.MayRunAgain(0) && !c.state.Flags.Has(^resume.Unreported) && c.state.Commit.Claim == state.Commit.Claim &&
 		!slices.ContainsFunc(c.keeps, func(keep protocol.Keep) bool { return len(keep.Key) == 0 || keep.Key[0] == resume.KeptSettings })
 }
 

@@ -34,7 +34,7 @@ func (s *session) noteStatement(c *command) {
 // mayRepeat comes before an error ends the transaction.
 func (s *session) mayRepeat(err error) bool {
 	l := &s.lone
-	return s.LostItsDDL(l.beginning, err) && l.repeats < mostRepeats && s.Settings().Timeouts.Transaction == 0 && s.runsAlone(l.command)
+	return s.LostItsDDL(l.beginning, err) && s.MayRunAgain(l.command) && l.repeats < mostRepeats && s.Settings().Timeouts.Transaction == 0 && s.runsAlone(l.command)
 }
 
 // runsAlone reports whether the commands from one on run one statement, and then end its transaction.

@@ -153,15 +153,15 @@ func (c *carried) begin() {
 	if t.Sent && (s.skipping || round.mayLock() || !t.sentNoMore(c.Consumed())) {
 		c.tx.Evict()
 	}
-	switch verdict.Fate {
-	case wire.Applied:
+	switch {
+	case verdict.Fate == wire.Applied:
 		c.tx.Repeat(verdict)
-	case wire.Unknown:
+	case verdict.Fate == wire.Unknown, t.state.Flags.Has(resume.Lasting):
 		if round.commits { // or else its block stays, and fails
 			c.tx.Forget()
 		}
-		s.failFirst(pgmsg.ErrUnknownOutcome)
-	case wire.NotApplied:
+		s.failFirst(terse.Choose[error](verdict.Fate == wire.Unknown, pgmsg.ErrUnknownOutcome, txn.ErrRouterLost))
+	default:
 		c.keeps = c.tx.Keeps(c.keeps)
 		c.Amend(c.tx.Reclaim())
 		if t.Canceled {

@@ -54,6 +54,8 @@ type Carried struct {
 type carriedRound struct {
 	// acted says that running the round again would not give its output.
 	acted bool
+	// interrupted says that the door has had a bookmark from the middle of it.
+	interrupted bool
 	// flags are Committing and Unknown.
 	flags  resume.Flags
 	commit resume.Commit
@@ -97,7 +99,7 @@ func (c *Carried) AtRest(bound bool) resume.State {
 func (c *Carried) InRound() resume.State { return c.interrupted(c.inTransaction(true)) }
 
 func (c *Carried) interrupted(state resume.State) resume.State {
-	c.round.acted = true
+	c.round.acted, c.round.interrupted = true, true
 	state.Flags |= resume.Interrupted | c.round.flags | resume.Unknown.If(c.round.applied != nil)
 	state.Commit = cmp.Or(c.round.commit, resume.Commit{Claim: c.claim, Shard: resume.AnyShard})
 	return state
@@ -132,6 +134,11 @@ func (c *Carried) beforeSend(x *exchange) error {
 	if x.has(wire.Maintenance) {
 		return c.Announce()
 	}
+	if x.lasting {
+		if err := c.beforeLasting(); err != nil {
+			return err
+		}
+	}
 	writes := c.mayLock(x)
 	if tx.part(p.shard) != p {
 		if writes {
@@ -158,6 +165,20 @@ func (c *Carried) beforeSend(x *exchange) error {
 		c.announce(bare)
 	case !c.covers(x, learned):
 		c.told.Commit, c.told.Catalog = round.commit, x.request.Catalog
+		c.carrier.Amend(c.told)
+	}
+	return c.carrier.Await()
+}
+
+// beforeLasting leaves a bookmark from which no other router runs the round again, unless to repeat the answers of its commit.
+func (c *Carried) beforeLasting() error {
+	switch {
+	case c.round.interrupted:
+		c.announce(false)
+	case c.told.Flags.Has(resume.Lasting):
+		return nil
+	default:
+		c.told.Flags |= resume.Lasting
 		c.carrier.Amend(c.told)
 	}
 	return c.carrier.Await()

@@ -25,6 +25,7 @@ func (c *Carried) Restore(state resume.State) {
 	co, now := c.co, time.Now()
 	c.told, co.heard = state, heard{latest: now, earlier: now}
 	c.round.acted = state.Flags.Has(resume.Interrupted) // so no commit of this router amends it, and gets its Answer
+	c.round.interrupted = c.round.acted
 	co.AdoptFloor(state.Floor)
 	tx := &co.Tx
 	tx.explicit = state.Flags.Has(resume.Explicit)

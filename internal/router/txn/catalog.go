@@ -104,7 +104,7 @@ func (s *State) arrival() time.Time {
 func (co *Coordinator) AwaitCatalog(stale *StaleCatalog) error {
 	co.stale = co.arrival()
 	co.retries++
-	if time.Since(co.stale) > fleet.MaxWait || stale.Command < co.acted || !co.Tx.leaveLostParts() {
+	if time.Since(co.stale) > fleet.MaxWait || stale.Command < co.acted || !co.MayRunAgain(stale.Command) || !co.Tx.leaveLostParts() {
 		return TooLate(stale)
 	}
 	if stale.misrouted != nil {

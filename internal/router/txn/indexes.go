@@ -48,7 +48,7 @@ func (r indexReader) Mark() (startOver func() bool) {
 	co.Out.FlushIfDue()
 	mark := co.Out.Position()
 	return func() bool {
-		rewound := co.Out.Rewind(mark)
+		rewound := co.MayRunAgain(co.command) && co.Out.Rewind(mark)
 		if rewound && fresh {
 			co.Tx.LeaveAll()
 		}

@@ -23,9 +23,9 @@ const (
 // add to the pipeline, queue answers behind it, and change its namespace, all of
 // which can be taken back. Any other command flushes the pipeline first.
 type pipeline struct {
-	// place is the first statement's, and command the one that added it.
-	place   Place
-	command int
+	// place is the first statement's, and command the one that added it. The latest step is lastCommand's.
+	place                Place
+	command, lastCommand int
 	// reads holds for all its statements, and opaque for any.
 	reads, opaque bool
 	bytes         int
@@ -90,7 +90,7 @@ func (co *Coordinator) Enqueue(at *Place, step wire.Step, offset int) (err error
 	if !b.pending() || step.Context != b.steps[len(b.steps)-1].Context {
 		size += len(step.Context)
 	}
-	b.bytes += size
+	b.bytes, b.lastCommand = b.bytes+size, co.command
 	b.place.Footprint.Add(&at.Footprint)
 	b.steps = append(b.steps, step)
 	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: co.portals.Changes(), embedding: at.Embedding})

@@ -91,6 +91,8 @@ type Work struct {
 	command int
 	// acted counts the first commands that can't, since the last of them has left a trace.
 	acted int
+	// outlasted counts those that no rollback lets run again either.
+	outlasted int
 	// confirmed says that a primary has agreed with the router's catalog since those commands arrived.
 	confirmed bool
 	Waiting   waiting
@@ -117,7 +119,7 @@ func (s *State) Use(w *Work, client pgmsg.Peer) {
 func (s *State) Release() { s.peer, s.Out.Client, s.statement, s.work = presence.Peer{}, nil, "", nil }
 
 // FirstCommand begins a round of commands.
-func (w *Work) FirstCommand() { w.command, w.acted, w.confirmed = 0, 0, false }
+func (w *Work) FirstCommand() { w.command, w.acted, w.outlasted, w.confirmed = 0, 0, 0, false }
 
 // NextCommand goes on to the next.
 func (w *Work) NextCommand() { w.command++ }

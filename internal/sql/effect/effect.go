@@ -80,6 +80,8 @@ const (
 	// UsesHomeSequence may draw from such a one in any way, or set it. SetsHomeSequence may set it. Both are noted only if a sequence feeds some key.
 	UsesHomeSequence
 	SetsHomeSequence
+	// CallsSetval may set any sequence, which no rollback undoes.
+	CallsSetval
 	// Advances inserts or calls nextval.
 	Advances
 	// Recalls calls currval or lastval.

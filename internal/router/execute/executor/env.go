@@ -155,6 +155,9 @@ func StepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Has(effect.Recalls) {
 		flags |= wire.Recalls
 	}
+	if p.Has(effect.CallsSetval) {
+		flags |= wire.CallsSetval
+	}
 	if p.Has(effect.NoSnapshot) {
 		flags |= wire.NoSnapshot
 	}

@@ -24,6 +24,9 @@ func (r *Restarts) Begin() { r.began = time.Now() }
 
 // Allow reports whether a statement may start over after an error.
 func (r *Restarts) Allow(s *Env, err error) bool {
+	if !s.MayRunAgain(s.Command()) {
+		return false
+	}
 	if errors.Is(err, txn.ErrReplicaLost) && !s.Tx.OnPrimaries() {
 		s.Tx.LeaveReplicas()
 		return true
