@@ -25,6 +25,15 @@ func (p *Plan) MayWrite() bool {
 	return !reads || p.Effects.Meets(mayWrite) || p.AnalyzesWrite() || p.MayLock()
 }
 
+// onlyDrawing lists all that an expression may do if it is to be the same in any transaction, and to leave nothing that a rollback would undo.
+var onlyDrawing = effect.Of(
+	effect.Writes, effect.Draws, effect.DrawsUnnamed, effect.DrawsAtHome, effect.UsesHomeSequence, effect.Advances, effect.MakesIDs,
+	effect.Ticks, effect.WallClock, effect.CallsVolatile, effect.ReachesVolatile, effect.NeedsHome, effect.PrefersHome, effect.OneShard,
+	effect.UserTypes, effect.GivesObjects, effect.TakesObjects, effect.KeyParams, effect.MayFill, effect.CastsToTime)
+
+// OnlyDraws reports whether a query that names no table does no more than compute, draw from sequences and read a running clock.
+func (p *Plan) OnlyDraws() bool { return p.Effects.Within(onlyDrawing) && p.Settings == nil }
+
 // NeedsPrimary reports whether a replica may treat a statement otherwise than a primary, even in a
 // READ ONLY transaction. A lock there excludes nobody.
 func (p *Plan) NeedsPrimary() bool { return p.Has(effect.NeedsPrimary) || p.MayLock() }

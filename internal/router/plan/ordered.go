@@ -46,13 +46,17 @@ type Computed struct {
 	// Cells has the row and the place of each such expression in a VALUES list, and Outputs the places of those in a SELECT.
 	Cells   [][2]int
 	Outputs []int
-	// AtHome says that one draws from a sequence which lives on shard 0, and ReadsTables that one reads a table.
-	AtHome, ReadsTables bool
+	// AtHome says that one draws from a sequence which lives on shard 0.
+	AtHome bool
 	// Unordered says that they can't be computed beforehand, and InTrigger that a BEFORE trigger makes ids for the rows.
 	Unordered, InTrigger bool
 
-	draws bool
+	// doesMore is the reverse of OnlyDraws.
+	draws, doesMore bool
 }
+
+// OnlyDraws is as for a [Plan], but looks into users' functions.
+func (c *Computed) OnlyDraws() bool { return !c.doesMore }
 
 // Any reports whether there are such values.
 func (c *Computed) Any() bool { return len(c.Columns)+len(c.Cells)+len(c.Outputs) > 0 || c.InTrigger }
@@ -64,7 +68,9 @@ func (c *Computed) add(alone *analysis) bool {
 	}
 	draws := alone.Has(effect.Draws)
 	c.AtHome = c.AtHome || draws && len(alone.Sequences) == 0
-	c.ReadsTables, c.draws = c.ReadsTables || len(alone.Tables) > 0, c.draws || draws
+	effects := alone.Without(effect.Of(effect.Opaque, effect.CallsPure, effect.Varies))
+	c.doesMore = c.doesMore || !effects.Within(onlyDrawing) || len(alone.Tables)+len(alone.Settings) > 0 || alone.Refusal != nil || alone.Err != nil
+	c.draws = c.draws || draws
 	return true
 }
 
@@ -152,12 +158,17 @@ func (t Texts) sql(row, valueType string) string {
 	return fmt.Sprintf("CAST(%s::pg_catalog.jsonb OPERATOR(pg_catalog.->>) CAST(%s OPERATOR(pg_catalog.-) 1 AS pg_catalog.int4) AS %s)", pgsql.Literal("["+list.String()+"]"), row, valueType)
 }
 
-// Mixed lists the columns that have one of the Computed's Cells in some row, and take an ordered default in another.
+// ByCell reports whether a column's default must be computed for just those rows of a VALUES list that take it, since it does more than draw.
+func (s *Serials) ByCell(name string) bool {
+	return s.Computed.doesMore && s.Lists(name, s.cells) && slices.Contains(s.Computed.Columns, name)
+}
+
+// Mixed lists those columns, and the ones that have one of the Computed's Cells in some row, and take an ordered default in another.
 func (s *Serials) Mixed() []string {
 	return slices.DeleteFunc(slices.Clone(s.given), func(name string) bool {
 		place := slices.Index(s.given, name)
-		return !slices.Contains(s.Columns, name) && !slices.Contains(s.Computed.Columns, name) ||
-			!slices.ContainsFunc(s.Computed.Cells, func(at [2]int) bool { return at[1] == place })
+		ordered := slices.Contains(s.Columns, name) || slices.Contains(s.Computed.Columns, name)
+		return !s.ByCell(name) && (!ordered || !slices.ContainsFunc(s.Computed.Cells, func(at [2]int) bool { return at[1] == place }))
 	})
 }
 

@@ -33,6 +33,8 @@ type Serials struct {
 	// given are the columns that the statement lists. If positional is set it lists none, and they are the table's.
 	given      []string
 	positional bool
+	// cells counts those of a row, if the source is a VALUES list.
+	cells int
 	// overridden is set if the given values of identity columns don't count.
 	overridden bool
 }
@@ -118,6 +120,7 @@ func (u *drawUses) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 	s := &Serials{Table: ast.Spelled(name), Qualified: pgsql.Qualified(table.Schema, table.Name), given: table.Columns, positional: len(stmt.GetCols()) == 0}
 	s.overridden = stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE
 	width, _ := ast.WidthOf(source)
+	s.cells = terse.Choose(len(source.GetValuesLists()) > 0, width, 0)
 	defaulted := func(meaning *catalog.Relation, name string) bool {
 		return takesDefault(meaning, stmt, make([]confine.Column, width), name)
 	}

@@ -12,8 +12,8 @@ import (
 	"zoneproof/internal/router/pgmsg"
 )
 
-// heldCopy is the data of a COPY that follows DDL and needs serial values. Only the transaction's own backends can draw those, since
-// no other sees that DDL or gets past its locks, and they can't once the COPY is under way. So all rows are counted and drawn for first.
+// heldCopy is the data of a COPY whose values only the transaction's own backends can give, since it follows DDL or its defaults
+// do more than draw. They can't once the COPY is under way. So all rows are counted and drawn for first.
 type heldCopy struct {
 	// start is the first of the data, which stays in memory, and end is the error that followed the last.
 	start []byte

@@ -87,10 +87,12 @@ func (k *keySupply) ask() ([][]byte, error) {
 	switch q, err := s.Nested.PlanNested(executor.Query{SQL: k.sql, Values: values}); {
 	case err != nil:
 		return nil, err
-	case len(k.shares) == 0 && (s.Tx.DDL() || s.Co.MayHoldSequence(q.Plan)):
+	case len(k.shares) == 0 && (!s.RunsApart(q.Plan) || s.Co.MayHoldSequence(q.Plan)):
 		return s.NestedValues(q.Query)
-	case !s.Tx.DDL():
+	case s.RunsApart(q.Plan):
 		return s.AskApart(q)
+	case !s.Tx.DDL():
+		return nil, pgmsg.Unsupported("a COPY of over 1 MiB that leaves out the key is not supported if its default depends on the transaction", "Include the key.")
 	}
 	return nil, pgmsg.Unsupported("a COPY of over 1 MiB that leaves out the key is not supported in a transaction that has changed the schema",
 		"Commit the change first, or include the key.")

@@ -52,7 +52,7 @@ func (c *copyIn) computes() bool { return c.plan.Copy().Computed.Columns != nil 
 
 // drawsBeforehand reports whether only the transaction's own backends can give the rows their values.
 func (c *copyIn) drawsBeforehand() bool {
-	return c.serials != nil && (c.s.Tx.DDL() || c.plan.Copy().Computed.ReadsTables && !c.s.Tx.Untouched())
+	return c.serials != nil && !c.s.RunsApart(&c.plan.Copy().Computed)
 }
 
 // checkSecondShard refuses rows whose values each shard would make for itself.
@@ -226,7 +226,7 @@ func (c *copySerials) findComputed(d draw.Drawer) error {
 	if !c.computes() {
 		return nil
 	}
-	computer := draw.NewComputer(d, what, c.place, c.bind)
+	computer := draw.NewComputer(d, what, c.bind)
 	names, forms, err := computer.Forms(what.Columns)
 	if what.Unordered || errors.Is(err, sequence.ErrUnordered) {
 		c.unordered = true
@@ -256,7 +256,7 @@ func (c *copySerials) computeDefaults(d draw.Drawer, count int) error {
 	}
 	d.Shards = c.computing
 	c.computed.Free()
-	values, err := draw.NewComputer(d, &spec.Computed, c.place, c.bind).Compute(sql, nil, pgmsg.BindValues(nil, formats), &c.computed)
+	values, err := draw.NewComputer(d, &spec.Computed, c.bind).Compute(sql, nil, pgmsg.BindValues(nil, formats), &c.computed)
 	for i, column := range values {
 		if c.columns[i].computed = column; slices.ContainsFunc(column, func(value []byte) bool { return !spec.Format.Carries(value) }) {
 			return errComputedSerial

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
-	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/wire"
 )
 
@@ -25,6 +25,8 @@ type Query struct {
 	Filled bool
 	// AsOwner, if set, is what shards run in its place. It takes the same values, and does the same as the table's owner (rule 18).
 	AsOwner string
+	// Under is set if it names rows by addresses that no lock keeps. It is the map from before they were read, and routes it (rule 31).
+	Under *owners.Map
 }
 
 // Nested runs such statements as if the client had sent them.
@@ -105,10 +107,11 @@ func (s *Env) AskExactly(query string, columns int) ([][]byte, error) {
 	return s.NestedValues(Query{SQL: query})
 }
 
-// RunsApart reports whether a query that reads no table gives the same answer outside the client's transaction.
-func (s *Env) RunsApart(p *plan.Plan) bool {
-	return !p.Has(effect.HiddenClock) && !s.Tx.DDL() && !p.HasAny(effect.Opaque, effect.Clock, effect.TransactionLock) && p.Settings == nil
-}
+// Expressions are a user's, as a [plan.Plan] or a [plan.Computed] describes them.
+type Expressions interface{ OnlyDraws() bool }
+
+// RunsApart alone decides whether users' expressions may run outside the client's transaction. Any others run as [Nested] statements.
+func (s *Env) RunsApart(e Expressions) bool { return e.OnlyDraws() && !s.Tx.DDL() }
 
 // AskApart keeps nextval, which no rollback undoes, out of the transaction. That
 // then needs no second shard. A sequence's values come from shard 0, so that they rise.

@@ -50,7 +50,7 @@ type returnedRow struct {
 
 // Run is given the values that have just routed the statement, and the formats that the client wants.
 func Run(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step, params *plan.Params, formats []int16) error {
-	in := &insertion{s: s, plan: p, place: at, steps: steps, params: params, formats: formats, spread: scatter.New(s, p, at, steps)}
+	in := &insertion{s: s, plan: p, place: at, steps: steps, params: params, formats: formats}
 	defer in.held.Free()
 	turns, err := in.findTurns()
 	if err != nil {
@@ -60,6 +60,7 @@ func Run(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step, params
 	if err != nil {
 		return err
 	}
+	in.spread = scatter.New(s, p, at, steps)
 	in.spread.Divert(in)
 	in.spread.TakeTurns(turns)
 	in.spread.StepsOn(in.shareSteps)

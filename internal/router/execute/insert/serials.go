@@ -43,9 +43,11 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	return drawn, drawColumns(d, serials, rows, drawn)
 }
 
-// drawer leaves a transaction that has done nothing as it is, so that it can still start over.
+// drawer leaves a transaction that has done nothing as it is, if the values allow, so that it can still start over.
 func (in *insertion) drawer() draw.Drawer {
-	d := draw.Drawer{Env: in.s, Catalog: in.place.Catalog, Shards: in.place.Shards, Sequences: in.plan.Sequences, Outside: in.s.Tx.Untouched(), Scope: wire.ManyShards}
+	serials := in.plan.Serials()
+	outside := in.s.Tx.Untouched() && (serials == nil || in.s.RunsApart(&serials.Computed))
+	d := draw.Drawer{Env: in.s, Catalog: in.place.Catalog, Shards: in.place.Shards, Sequences: in.plan.Sequences, Outside: outside, Scope: wire.ManyShards}
 	if !d.Outside {
 		in.s.Tx.Use(in.place)
 	}
@@ -54,7 +56,9 @@ func (in *insertion) drawer() draw.Drawer {
 
 // drawColumns adds the values that come from the parts of all the statement's shards.
 func drawColumns(d draw.Drawer, serials *plan.Serials, rows int, drawn plan.Drawn) error {
-	done := func(column string) bool { return serials.Gives(column, drawn.Width) || drawn.Columns[column] != nil }
+	done := func(column string) bool {
+		return serials.Gives(column, drawn.Width) || serials.ByCell(column) || drawn.Columns[column] != nil
+	}
 	if slices.ContainsFunc(serials.InCode, func(column string) bool { return !done(column) }) {
 		return draw.ErrSerialsInCode
 	}
@@ -127,12 +131,20 @@ func (in *insertion) textBinding(query *plan.Share) (types []uint32, values []by
 func (in *insertion) computeValues(d draw.Drawer, rows int, drawn *plan.Drawn) error {
 	serials := in.plan.Serials()
 	what := &serials.Computed
-	c := draw.NewComputer(d, what, in.place, in.steps[0])
-	columns, forms, err := c.Forms(slices.DeleteFunc(slices.Clone(what.Columns), func(name string) bool { return serials.Lists(name, drawn.Width) }))
+	if !what.OnlyDraws() {
+		in.keepBinding()
+		if err := in.s.Co.ConfirmMap(&in.place.Basis); err != nil { // while it can still start over
+			return err
+		}
+	}
+	c := draw.NewComputer(d, what, in.steps[0])
+	columns, forms, err := c.Forms(slices.DeleteFunc(slices.Clone(what.Columns), func(name string) bool {
+		return serials.Lists(name, drawn.Width) || serials.ByCell(name)
+	}))
 	switch {
 	case err != nil:
 		return err
-	case what.Unordered && len(columns)+len(what.Cells)+len(what.Outputs) > 0:
+	case what.Unordered && len(columns)+len(what.Cells)+len(what.Outputs)+len(serials.Mixed()) > 0:
 		return sequence.ErrUnordered
 	}
 	if err := in.computeSource(c, drawn); err != nil || columns == nil {
@@ -145,6 +157,12 @@ func (in *insertion) computeValues(d draw.Drawer, rows int, drawn *plan.Drawn) e
 	return err
 }
 
+// keepBinding comes before a nested statement, which takes over the memory of the client's parameters and formats.
+func (in *insertion) keepBinding() {
+	in.params = &plan.Params{Values: slices.Clone(in.params.Values), Formats: slices.Clone(in.params.Formats), OIDs: slices.Clone(in.params.OIDs)}
+	in.formats = slices.Clone(in.formats)
+}
+
 // computeSource is for the expressions in its VALUES or its SELECT.
 func (in *insertion) computeSource(c draw.Computer, drawn *plan.Drawn) error {
 	what, sql := &in.plan.Serials().Computed, in.steps[0].SQL
@@ -153,7 +171,7 @@ func (in *insertion) computeSource(c draw.Computer, drawn *plan.Drawn) error {
 		return c.Compute(query.SQL, types, values, &in.held)
 	}
 	switch {
-	case what.Cells != nil:
+	case what.Cells != nil || len(in.plan.Serials().Mixed()) > 0:
 		defaults, err := c.Texts(in.plan.Serials().Mixed())
 		if err != nil {
 			return err
