@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"cmp"
+
 	"zoneproof/internal/router/execute/copying"
 	"zoneproof/internal/router/execute/ddl"
 	"zoneproof/internal/router/execute/insert"
@@ -69,7 +71,7 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 
 // route places a portal that shards run, and picks the executor for that place.
 func (s *placer) route(p *portal) error {
-	st, owners := p.statement, s.View.Map()
+	st, owners := p.statement, cmp.Or(p.statement.under, s.View.Map())
 	var route plan.Route
 	var refusal error
 	if p.simple() {
@@ -84,6 +86,9 @@ func (s *placer) route(p *portal) error {
 			return refusal
 		}
 		route = plan.Route{Target: plan.AllShards, Footprint: route.Footprint, Basis: route.Basis}
+	}
+	if st.under != nil {
+		route.Basis.Keyless = false // no global snapshot makes up for a later step
 	}
 	if err := s.locate(&p.place, &st.scope, p.plan, &route); err != nil {
 		return err
@@ -155,6 +160,7 @@ func (s *Session) substitute(p *portal, st *statement, values []byte, reword fun
 	if p.statement.drawn != nil {
 		st.drawn = p.statement.drawn
 	}
+	st.under = cmp.Or(st.under, p.statement.under)
 	if !p.simple() {
 		p.statement, p.values, p.place = st, values, txn.Place{}
 		return s.choose(p)

@@ -65,10 +65,10 @@ func (s *Session) routeLate(p *portal) (*portal, error) {
 	return chosen, nil
 }
 
-// chooseDrawn is choose, for a portal whose Execute may start over without its Bind. Values that it has drawn may be outdated by then.
+// chooseDrawn is choose, for a portal whose Execute may start over without its Bind. Values that it has drawn or read may be outdated by then.
 func (s *Session) chooseDrawn(p *portal) error {
 	st, values, acted := p.statement, p.values, s.Acted()
-	if err := s.choose(p); err != nil || p.onShard() || p.statement.drawn == st.drawn || s.Acted() != acted {
+	if err := s.choose(p); err != nil || p.onShard() || p.statement.drawn == st.drawn && p.statement.under == st.under || s.Acted() != acted {
 		return err
 	}
 	p.undrawn = &portal{name: p.name, plan: st.plan, statement: st, values: stepwise.Clone(values), executor: late{}}

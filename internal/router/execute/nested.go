@@ -41,7 +41,7 @@ func statementOf(q executor.Query) (_ *statement, values []byte) {
 	if q.Values == nil {
 		q.Values = noValues
 	}
-	return &statement{sql: q.SQL, types: q.Types, filled: q.Filled, asOwner: q.AsOwner}, q.Values
+	return &statement{sql: q.SQL, types: q.Types, filled: q.Filled, asOwner: q.AsOwner, under: q.Under}, q.Values
 }
 
 var errOwnersCode = pgmsg.Unsupported("a foreign key that spans shards cannot take this action in another role's table, which has code",

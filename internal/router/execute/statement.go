@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/usertype"
 	"zoneproof/internal/router/execute/gather"
 	"zoneproof/internal/router/pgmsg"
@@ -38,8 +39,9 @@ type statement struct {
 	filled bool
 	// drawn is set if that has values which were drawn before its table was locked.
 	drawn *wire.Drawn
-	// asOwner is as in an [executor.Query].
+	// asOwner and under are as in an [executor.Query].
 	asOwner string
+	under   *owners.Map
 	// guarded marks one whose casts of text it has guarded. Doing so again and again would end the router.
 	guarded bool
 	// timeStrings are its literals that would read the clock if they had a time type.
@@ -86,7 +88,7 @@ func (s *preparer) refresh(st *statement) error {
 	if err = s.Admit(p, err); err != nil {
 		return err
 	}
-	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, drawn: st.drawn, asOwner: st.asOwner, bytes: st.bytes}
+	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, drawn: st.drawn, asOwner: st.asOwner, under: st.under, bytes: st.bytes}
 	if s.timeWords.Get(st.sql, timeword.MayBeInSQL) {
 		next.timeStrings = timeword.Strings(st.sql)
 	}

@@ -32,7 +32,7 @@ func TestAnAsynchronousIndex(t *testing.T) {
 	s.await("the older row is found by the index", func() bool { return reader.route(buyer) == "Route: shard 1" })
 	require.Equal(t, s.must("EXPLAIN SELECT * FROM sold")[:len(s.route(buyer))], s.route(buyer), "primaries ask every shard")
 
-	for _, scene := range []func(*stage){outlivesAStuckKeeper, drainsALargeWrite, isSwept, showsTransfersWhole, isDumped, holdsThroughFaults, changesItsKind} {
+	for _, scene := range []func(*stage){outlivesAStuckKeeper, agreesWithOtherSteps, drainsALargeWrite, isSwept, showsTransfersWhole, isDumped, holdsThroughFaults, changesItsKind} {
 		scene(s)
 	}
 }
@@ -65,6 +65,23 @@ func outlivesAStuckKeeper(s *stage) {
 	require.Equal(s.t, "1", s.connect(0, fromReplica).must(count, other))
 	s.t.Log("other shards' values keep their narrow lookups")
 	s.awaitNarrow(0, 1, 3)
+	lock.must("ROLLBACK")
+	s.awaitEmptyOutboxes()
+}
+
+func agreesWithOtherSteps(s *stage) {
+	s.t.Log("a query that reads a row by its key also finds it by the index, although it has no entry")
+	const keeper = 2
+	s.awaitNarrow(1, 0, keeper)
+	key, buyer := s.pick(1), s.pick(keeper)
+	lock := s.beneath(keeper)
+	lock.must("BEGIN; LOCK zoneproof.entries IN SHARE MODE")
+	s.must("INSERT INTO sold VALUES (%d, %d)", key, buyer)
+	s.await("a replica has the row", func() bool {
+		counts := s.connect(1, fromReplica).must("SELECT concat((SELECT count(*) FROM sold WHERE k = %d), (SELECT count(*) FROM sold WHERE buyer = %d))", key, buyer)
+		require.Contains(s.t, []string{"00", "11"}, counts)
+		return counts == "11"
+	})
 	lock.must("ROLLBACK")
 	s.awaitEmptyOutboxes()
 }

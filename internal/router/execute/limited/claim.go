@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strconv"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/usertype"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan/pick"
+	"zoneproof/internal/terse"
 )
 
 const (
@@ -42,6 +44,8 @@ type claiming struct {
 	wanted int
 	// values is how many further columns the search keeps.
 	values int
+	// under is the map from before the latest search.
+	under *owners.Map
 	// passed has the versions that PostgreSQL would pass over too: another has locked them, or a policy forbids the lock.
 	passed map[string]bool
 	// moved has the identities of the rows that have changed between a search and its lock.
@@ -155,6 +159,7 @@ func (c *claiming) lockFrom(found []candidate) ([]candidate, error) {
 }
 
 func (c *claiming) search(count int) ([]candidate, error) {
+	c.under = c.s.View.Map()
 	columns, err := c.columns(c.values+namingColumns, executor.Query{SQL: c.Find, Filled: true}, strconv.AppendInt(nil, int64(count), 10))
 	if err != nil {
 		return nil, err
@@ -188,14 +193,14 @@ func (c *claiming) lockFirst(found []candidate) (chosen []candidate, current boo
 			return nil, false, err
 		}
 		chosen = append(chosen, locked...)
-		// Whoever has changed a row had it locked, so SKIP LOCKED may pass over that too.
+		// Whoever has changed a row had it locked, so SKIP LOCKED may pass over that too. But a step changes rows that no client has locked.
 		var changed []candidate
-		if !c.Skips {
+		if !c.Skips || c.s.View.Map() != c.under {
 			if missed, changed, err = c.sift(c.Check, missed); err != nil {
 				return nil, false, err
 			}
 		}
-		for _, row := range slices.Concat(locked, changed) { // a lock that has waited for a change stays on the new version
+		for _, row := range slices.Concat(locked, terse.Choose(c.Skips, nil, changed)) { // a lock that has waited for a change stays on the new version
 			c.locked[row.name()] = true
 		}
 		for _, row := range missed {
@@ -235,6 +240,9 @@ func divide(rows []candidate, list [][]byte) (given, rest []candidate) {
 
 // holdRestless locks the rows that have got away before, so that the next search finds them at rest.
 func (c *claiming) holdRestless(changed []candidate) error {
+	if c.Skips { // which must not wait
+		return nil
+	}
 	var keys, identities [][]byte
 	for _, row := range slices.DeleteFunc(changed, func(row candidate) bool { return row.identity == nil }) {
 		if c.moved[string(row.identity)] {

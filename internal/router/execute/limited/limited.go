@@ -147,12 +147,17 @@ func (b *write) pickAlone(c *pick.Change) (*executor.Query, error) {
 	if err != nil {
 		return nil, err
 	}
+	before := b.s.View.Map()
 	columns, err := terse.Choose(c.Sparing != nil, b.pickSparing, b.pickAll)(c, values)
 	if err != nil {
 		return nil, err
 	}
 	sql, err := c.With(values.Names, values.Casts, values.Typed, len(b.types))
-	return b.withPicked(sql, columns, b.x.Formats), err
+	last := b.withPicked(sql, columns, b.x.Formats)
+	if c.Unlocked {
+		last.Under = before
+	}
+	return last, err
 }
 
 // pickAll returns the columns of a change's Pick.

@@ -17,7 +17,7 @@ var errBeyondSnapshot = errors.New("the rows that it joins moved to other shards
 // runByKey starts such a query, which can need no more than some shards.
 func (m *merging) runByKey(query *merge.Query, x *merge.Execution, most []int) (rows *merge.Rows, err error) {
 	s := m.s
-	if m.alone {
+	if m.alone && !s.Lookups.Narrowed() { // a lookup must know all the shards beforehand
 		passed, err := s.Co.Trial(most, true, false, func() (err error) {
 			m.pinned, m.pinsOnArrival = true, true
 			rows, err = query.Run(x)
@@ -56,9 +56,14 @@ func (m *merging) reach(shards []int) error {
 	if !m.pinned || !slices.ContainsFunc(shards, func(shard int) bool { return !slices.Contains(m.pinnedOn, shard) }) {
 		return nil
 	}
-	m.pinnedOn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.pinnedOn, shards))))
+	m.pinnedOn = m.withPinned(shards)
 	if m.pinsOnArrival {
 		return nil
 	}
 	return errBeyondSnapshot
+}
+
+// withPinned lists in order some shards and those of the query's snapshot.
+func (m *merging) withPinned(shards []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.pinnedOn, shards))))
 }

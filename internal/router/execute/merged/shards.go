@@ -183,9 +183,10 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 	return pages, nil
 }
 
-// Find is that of a merge.Shards.
+// Find is that of a merge.Shards. The index may lack a commit that another step sees, so it leaves out no shard that any step reads (rule 21).
 func (m *merging) Find(values []wire.Value, async bool) ([]int, error) {
-	return m.s.Lookups.Find(values, async)
+	found, err := m.s.Lookups.Find(values, async)
+	return m.withPinned(found), err
 }
 
 func (m *merging) Interrupted() error {

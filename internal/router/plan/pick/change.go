@@ -24,8 +24,8 @@ type Change struct {
 	Values string
 	// Pick gives those, and then each row's version and identity.
 	Pick string
-	// Locks says that the client's subquery has a lock.
-	Locks bool
+	// Locks says that the client's subquery has a lock, and Unlocked that not even Pick has one.
+	Locks, Unlocked bool
 	// Sparing, if set, takes the place of Pick, whose columns its Find has. Only the rows that Reached gives need its lock.
 	Sparing *Claim
 	// Retries says that picked rows may have no lock, so that a row which changes meanwhile gives 40001.
@@ -70,6 +70,7 @@ func (b *picker) change(node *pg.Node, params int) *Change {
 		pick.LockingClause = lock.GetLockingClause()
 		c.Sparing = b.sparing(pick, params)
 	}
+	c.Unlocked = len(pick.GetLockingClause()) == 0
 	beside := b.readsBeside(c.picked, node, c.picked, c.test, stmt.GetRelation())
 	if c.Refusal = terse.Choose(beside, errPickBeside, nil); mayLock && (beside || !c.Locks && c.test == nil) {
 		c.Joined = b.join(node, params)
