@@ -158,7 +158,10 @@ func (l *Leader) moveSeats(ctx context.Context, seen *survey) {
 		return
 	}
 	world := seen.World
-	if world.Keyless, err = l.findKeyless(ctx, seen); err != nil {
+	if world.Keyless, err = l.findKeyless(ctx, seen); err == nil {
+		world.Abandoned, err = l.loadAbandoned(ctx, seen.Topology)
+	}
+	if err != nil {
 		l.holds.set("moves", "no seat can move: "+err.Error())
 		return
 	}

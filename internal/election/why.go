@@ -36,7 +36,7 @@ func (m *Machine) Why(names [Seats]string) string {
 	case !m.proven && !m.pledges.informed():
 		advice := "or run zoneproof vouch if this disk is current"
 		if m.claim() == (wal.Position{}) {
-			advice = "since an empty disk takes no vouch"
+			advice = "since an empty disk takes no vouch, or else retire its machine if that is lost for good"
 		}
 		return fmt.Sprintf("%s, so it must first hear from both peers, and %v is silent: start it, %s", m.doubt(), silent, advice)
 	case !m.proven && m.phase == Following:

@@ -145,9 +145,10 @@ func (r reports) led(own topology.Zone) bool {
 	return r[(own+1)%topology.Zones].Role == wire.Primary || r[(own+2)%topology.Zones].Role == wire.Primary
 }
 
+// whole also asks that each copy has passed its scrub.
 func (r reports) whole() (whole bool) {
 	for _, seat := range r {
-		if !serves(seat) {
+		if !serves(seat) || seat.Scrubbing {
 			return false
 		}
 		whole = whole || seat.Whole

@@ -44,12 +44,22 @@ func moving(t *topology.Topology) (moves int) {
 	return moves
 }
 
+// paced counts the moves that hold up one from a machine. No lost seat waits for a shard that is in trouble, which may last.
+func (w World) paced(t *topology.Topology, silent bool) (moves int) {
+	for i, shard := range t.Shards {
+		if shard.Move != (topology.Move{}) && (!silent || w.Shards[i].feeds(shard.Move.Zone)) {
+			moves++
+		}
+	}
+	return moves
+}
+
 // EndMoves edits next, a copy of the world's topology, to end the moves whose
-// shards are whole again and to drop the retired machines that nothing needs.
+// newcomers have caught up, and to drop the retired machines that nothing needs.
 func (w World) EndMoves(next *topology.Topology) {
 	needed := map[string]bool{}
 	for i := range next.Shards {
-		if w.Shards[i].Whole {
+		if w.Shards[i].Current[next.Shards[i].Move.Zone] {
 			next.Shards[i].Move = topology.Move{}
 		}
 		// A machine outlives its last move by one version, which tells its host to free the disk.
@@ -64,7 +74,7 @@ func (w World) EndMoves(next *topology.Topology) {
 // StartMoves edits next to move seats off machines that are gone or retiring
 // (rule 11). It returns what keeps other such seats where they are.
 func (w World) StartMoves(next *topology.Topology, silence Silence, pace Pace) (holds []string) {
-	moves, down := moving(next), w.ZonesDown()
+	down := w.ZonesDown()
 	for _, from := range next.Machines {
 		since, silent := silence[from.Name]
 		// A drain announces maintenance, so the silence that follows is expected.
@@ -77,13 +87,11 @@ func (w World) StartMoves(next *topology.Topology, silence Silence, pace Pace) (
 		for _, shard := range next.ShardsOn(from) {
 			// A newcomer whose machine is lost too moves on within the same move.
 			again := next.Shards[shard].Move != (topology.Move{})
-			if !again && moves >= limit {
+			if !again && w.paced(next, silent) >= limit {
 				continue
 			}
 			if err := w.move(next, shard, from); err != nil {
 				holds = append(holds, fmt.Sprintf("seats wait to leave machine %s: %v", from.Name, err))
-			} else if !again {
-				moves++
 			}
 		}
 	}
@@ -102,21 +110,24 @@ func (w World) move(next *topology.Topology, index int, from topology.Machine) e
 }
 
 func (w World) mayMove(next *topology.Topology, index int, from topology.Machine) error {
-	shard, seen := next.Shards[index], w.Shards[index]
-	if shard.Move != (topology.Move{}) && shard.Move.Zone != from.Zone {
-		return fmt.Errorf("shard %d is moving another seat", index)
-	}
+	move, seen := cmp.Or(next.Shards[index].Move, w.Topology.Shards[index].Move), w.Shards[index]
 	if node := next.NodeName(index, from.Zone); w.Keyless[node] {
 		return fmt.Errorf("etcd has lost the credentials of %s: zoneproof reissue", node)
 	}
-	if seen.unfoundedWithout(from.Zone) {
+	switch stranded := seen.strandedWithout(from.Zone); {
+	case stranded && from.Retiring && slices.Contains(w.Abandoned, from.Name):
 		return nil
+	case stranded:
+		return fmt.Errorf("shard %d has no primary: bring the machine back, or give up its disk with zoneproof machine retire", index)
+	case move != (topology.Move{}) && move.Zone != from.Zone:
+		return fmt.Errorf("shard %d is moving another seat", index)
+	case seen.unfoundedWithout(from.Zone):
+		return nil
+	case !seen.feeds(from.Zone):
+		return fmt.Errorf("shard %d needs a primary and a caught-up replica in the other zones", index)
 	}
 	for zone := range topology.Zone(topology.Zones) {
-		switch {
-		case !seen.Led || seen.Primary == from.Zone || (zone != from.Zone && !seen.Current[zone]):
-			return fmt.Errorf("shard %d needs a primary and a caught-up replica in the other zones", index)
-		case zone != from.Zone && seen.Current[from.Zone] && next.Drained(index, zone): // which announces that it may be stopped
+		if zone != from.Zone && seen.Up[from.Zone] && next.Drained(index, zone) { // which announces that it may be stopped
 			return fmt.Errorf("shard %d would have one copy if its drained seat in zone %s were stopped", index, next.Zones[zone])
 		}
 	}
@@ -130,7 +141,7 @@ func reseat(next *topology.Topology, index int, from, to topology.Machine) error
 		return err
 	}
 	shard.Seats[from.Zone] = topology.Seat{Address: address, Incarnation: shard.Seats[from.Zone].Incarnation + 1, Machine: to.Name}
-	if shard.Move == (topology.Move{}) {
+	if shard.Move == (topology.Move{}) || shard.Move.Zone != from.Zone {
 		shard.Move = topology.Move{Zone: from.Zone, From: from.Name}
 	}
 	return nil
