@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -126,37 +128,41 @@ func (h *inheritance) covers(state datadir.SlotState) bool {
 	return ok && int32(xmin-h.xmin) >= 0 && restart >= h.restart
 }
 
-// fetchWAL extends the copy's WAL back to where the slot restarts. It goes from
-// the newest segment to the oldest, so that a failure leaves no gap.
+// fetchWAL extends the copy's WAL back to where the slot restarts.
 func (r rebuild) fetchWAL(ctx context.Context, h *inheritance) error {
-	history, err := wal.Dir(r.ws.Path(r.dir, "pg_wal")).History(h.epoch)
-	if err != nil {
-		return err
-	}
 	newest, err := r.data().BackupCheckpoint()
 	if err != nil {
 		return err
 	}
-	for last := newest | (wal.SegmentBytes - 1); last >= h.restart && last >= wal.SegmentBytes; last -= wal.SegmentBytes {
+	return h.eachMissing(wal.Dir(r.data().WALDir()), newest, func(name string) error { return r.fetchSegment(ctx, h.conn, name) })
+}
+
+// eachMissing names the segments that a log lacks between the slot's restart and a place
+// that it holds. It goes from the newest to the oldest, so that a failure leaves no gap.
+func (h *inheritance) eachMissing(log wal.Dir, newest wal.LSN, fetch func(name string) error) error {
+	history, err := log.History(h.epoch)
+	for last := newest | (wal.SegmentBytes - 1); err == nil && last >= h.restart && last >= wal.SegmentBytes; last -= wal.SegmentBytes {
 		name := wal.SegmentName(history.EpochAt(last, h.epoch), last)
-		if r.ws.Exists(filepath.Join(r.dir, "pg_wal", name)) {
-			continue
-		}
-		if err := r.fetchSegment(ctx, h.conn, name); err != nil {
-			return err
+		if _, absent := os.Lstat(filepath.Join(string(log), name)); errors.Is(absent, fs.ErrNotExist) {
+			err = fetch(name)
 		}
 	}
-	return nil
+	return err
+}
+
+func readSegment(ctx context.Context, conn *pgconn.PgConn, path string) ([]byte, error) {
+	segment, err := verify.FetchFile(ctx, conn, path)
+	if err == nil && len(segment) != wal.SegmentBytes {
+		err = fmt.Errorf("the primary lacks %s", path)
+	}
+	return segment, err
 }
 
 func (r rebuild) fetchSegment(ctx context.Context, conn *pgconn.PgConn, name string) error {
 	path := filepath.Join("pg_wal", name)
-	segment, err := verify.FetchFile(ctx, conn, path)
+	segment, err := readSegment(ctx, conn, path)
 	if err != nil {
 		return err
-	}
-	if len(segment) != wal.SegmentBytes {
-		return fmt.Errorf("the primary lacks %s", path)
 	}
 	if err := r.ws.WriteFile(filepath.Join(r.dir, path), string(segment)); err != nil {
 		return errors.Join(err, r.ws.Remove(filepath.Join(r.dir, path)))

@@ -32,8 +32,8 @@ func (r *rewind) neededSlot(ctx context.Context, shared wal.LSN) *ownSlot {
 
 // readOwnSlot is nil unless the slot owes nothing to the WAL after shared.
 func (r *rewind) readOwnSlot(shared wal.LSN) *ownSlot {
-	state, _ := os.ReadFile(r.instance.Data.Path(datadir.SlotPath(Slot))) // without it, nothing is confirmed
-	if confirmed := datadir.SlotState(state).Confirmed(); confirmed == 0 || confirmed > shared || r.ws.Exists(filepath.Join(dataDir, UnripeFile)) {
+	state := r.instance.SavedSlot()
+	if confirmed := state.Confirmed(); confirmed == 0 || confirmed > shared {
 		return nil
 	}
 	// Those files tell of a rewritten catalog. The primary may have dropped them, and some may be of the lost WAL.
@@ -68,17 +68,30 @@ func (r *rewind) restoreOwnSlot(ctx context.Context, own *ownSlot) error {
 	if err := r.fetchWAL(ctx, &inheritance{conn: conn, restart: own.restart, epoch: open.Epoch}); err != nil {
 		return err
 	}
-	// The primary's files are those of a slot that began later, and knows less.
-	folder := filepath.Join(rewindingDir, datadir.RestartFolder)
-	theirs, err := os.ReadDir(r.ws.Path(folder))
-	for _, file := range theirs {
+	return r.putSlot(own.state, own.restartFile)
+}
+
+// putSlot replaces Slot. The files that it might restart from go too, since a slot that began later knows less.
+func (r rebuild) putSlot(state datadir.SlotState, restartFile []byte) error {
+	folder := filepath.Join(r.dir, datadir.RestartFolder)
+	others, err := os.ReadDir(r.ws.Path(folder))
+	for _, file := range others {
 		err = errors.Join(err, r.ws.Remove(filepath.Join(folder, file.Name())))
 	}
-	if err == nil && own.restartFile != nil {
-		err = r.ws.WriteFile(filepath.Join(rewindingDir, datadir.RestartFile(own.restart)), string(own.restartFile))
+	if _, restart, _ := state.Holds(); err == nil && restartFile != nil {
+		err = r.ws.WriteDurably(filepath.Join(r.dir, datadir.RestartFile(restart)), string(restartFile))
 	}
 	if err != nil {
 		return err
 	}
-	return r.data().WriteSlot(Slot, own.state)
+	return r.data().WriteSlot(Slot, state)
+}
+
+// SavedSlot is the state of Slot on disk, or nil if the data has none that is finished. It may be called at any time.
+func (i *Instance) SavedSlot() datadir.SlotState {
+	if i.ws.Exists(filepath.Join(dataDir, UnripeFile)) {
+		return nil
+	}
+	state, _ := os.ReadFile(i.Data.Path(datadir.SlotPath(Slot))) // without it, nothing is confirmed
+	return state
 }
