@@ -13,16 +13,19 @@ If the last seat is cut off or killed within those seconds, the stream waits for
 (`postgres/ownslot.go`). This is sound since a rewound seat replays all that the primary wrote, and PostgreSQL invalidates a slot whose catalog rows that removes.
 An independent tester of the fixes showed that the seat still took a copy if that was quicker. It now rewinds all the same.
 
+**A second fix.** Another tester showed that the first fault still stayed unmended for as long as writes were open, and that a prepared part could keep it so for good. A replica that has had no slot for a second or two now takes the
+primary's (`postgres/lentslot.go`, `seat/slot.go`), which ends no transaction. It pins that slot as a copy does, stops PostgreSQL, fetches the WAL that it lacks, and starts again. It does so only while the other replica is fresh, and gives up
+if that changes, so writes don't wait for it. It takes no slot that is ahead of its own replay, since a vouch might lose that WAL, and none that needs the files of a rewritten catalog. The primary also calls its shard whole only while both replicas can decode.
+
 | Other options | Why not |
 |---|---|
-| Hand the primary's slot to the seat | That needs a restart of the seat's PostgreSQL, and up to 16 GB of old WAL. It is no help when the primary is the one that lacks a slot |
 | Keep the last slot through a copy too | A copy doesn't replay what the primary wrote before it, so nothing proves that the catalogs' rows are still there |
 | End writers as soon as any seat lacks a slot | One old disk would cost every long transaction, though the stream could still bear another fault |
 
-**Cost.** Those transactions get 40001. It takes two seats that have no slot or are away. A rewind asks the primary one more question, for at most 2 s.
+**Cost.** Those transactions get 40001. It takes two seats that have no slot or are away. A rewind asks the primary one more question, for at most 2 s. A replica that takes a slot restarts, and may fetch up to 16 GB of old WAL.
 
 **What is left.** The stream still stops if the last seat fails within those seconds, and its disk or slot is lost or it must take a copy. So it does if the primary no longer has the slot's WAL,
-or a catalog was rewritten since the slot's start. The earlier faults were not mended yet, and `status` did not call the shard whole. A part whose deciding shard is down can't be ended, and keeps that window open.
+or a catalog was rewritten since the slot's start. The earlier faults were not mended yet, and `status` did not call the shard whole. A part whose deciding shard is down can't be ended, and keeps that window open if no slot can be lent, as when the primary has lost its own.
 
 No timing closes it: a seat that lacks a slot is needed for every commit from the moment that the third seat fails. And PostgreSQL makes no slot that starts in the past. A node would have to forge the files of one,
 restart its PostgreSQL, and search the WAL itself for removed catalog rows. That was not built, since a mistake there gives wrong lines where the stream now stops and says so.
@@ -38,4 +41,4 @@ These were considered later, by reasoning alone. None was built.
 | A seat with no slot counts as unproven | The two would then elect nobody without the third. If its disk is gone, the shard needs a vouch and the stream has the same gap |
 | Decode the gap on a restored backup | A slot can't start in the past there either, unless it is made during the replay. That needs backups, their key on a node, and a second PostgreSQL with the whole shard |
 
-**Tests.** `TestAnOpenWriteGivesWayToASecondSlot`, `TestTheLastSlotOutlastsItsSeatsRewind` and `TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound`. `TestTheStreamOutlastsTheLossOfItsLastSlot` is expected to fail.
+**Tests.** `TestTheStreamOutlastsFaultsInTurnBesideAPreparedPart`, `TestAnOpenWriteGivesWayToASecondSlot`, `TestTheLastSlotOutlastsItsSeatsRewind` and `TestARewindKeepsItsOwnSlotOnlyWhileThatIsSound`. `TestTheStreamOutlastsTheLossOfItsLastSlot` is expected to fail.

@@ -15,6 +15,9 @@ troubles below by itself. It reports what it finds to the election, which does t
 | Its data [differs from both peers'](../../docs/operations.md#seats-that-differ), in a way that no checksum or ledger shows. | It finds that by comparing pages. It saves those that differ and is then sick, but replaces nothing: an operator chooses. | `repair/comparison.go` |
 | Its [ICU or libc](../../docs/operations.md#update-icu-or-libc) is not the one that built an index in use. | It answers no read and gives up the lead. If it must lead, it admits no client until an operator has the indexes rebuilt. | `seat/libraries.go` |
 | It leads, but no replica can get its WAL. | It gives way, and sits out the next election. | `seat/unfed.go` |
+| Its relay brings no WAL to disk, though the leader has more. | It dials again, and restarts PostgreSQL if the walreceiver hangs. | `seat/intake.go` |
+| It leads, but no router reaches it. | It hands over to a replica that they reach. | `seat/audience.go` |
+| It has lost the change stream's slot. | It takes the primary's, unless it can make one within a second or two. | `seat/slot.go` |
 | A read that takes no signal holds up its replay. | It restarts PostgreSQL, in turn with the other replica. | `seat/freshness.go`, `seat/tend.go` |
 | A [setting that replicas must match](../../docs/operations.md#change-a-setting-of-postgresql) has changed. | It restarts PostgreSQL while the other replica is fresh. | `seat/limits.go`, `seat/tend.go` |
 

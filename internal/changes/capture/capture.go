@@ -133,6 +133,8 @@ func (c *Capture) Amend(report wire.Report) wire.Report {
 		why, report.Why = h.why, strings.TrimSuffix(h.why+"; "+report.Why, "; ")
 	case t == nil || !sameTerm(t.duty, now) || own.Epoch == 0:
 		why = "checking the change stream's slot"
+	case own.Confirmed == 0 && view.mayBorrow():
+		why = "it lacks the change stream's slot, and will make one or take the primary's"
 	case own.Confirmed == 0:
 		why = "the change stream's slot waits for the write transactions that are open on the primary to end"
 	case !own.canDecode():
@@ -143,6 +145,7 @@ func (c *Capture) Amend(report wire.Report) wire.Report {
 			report.Role = wire.Joining
 		}
 	}
+	report.Whole = report.Whole && view.peersCanDecode()
 	full := c.Full()
 	if why = cmp.Or(why, full); why == "" && c.waiting.Load() > 0 {
 		why = "a consumer's snapshot waits for the open write transactions to end"

@@ -101,7 +101,15 @@ func (s *shard) pin() (release func()) {
 	}
 }
 
+// loseSlot also leaves the primary no room for the twin by which it would lend its own.
 func (s *shard) loseSlot(node string) {
+	s.t.Helper()
+	s.onPrimary(`DO $$ BEGIN LOOP PERFORM pg_create_physical_replication_slot(md5(random()::text)); END LOOP;
+		EXCEPTION WHEN configuration_limit_exceeded THEN END $$`)
+	s.dropSlot(node)
+}
+
+func (s *shard) dropSlot(node string) {
 	s.t.Helper()
 	s.await(node, "SELECT pg_terminate_backend(active_pid)"+ofSlot+"; SELECT pg_sleep(0.005); SELECT pg_drop_replication_slot(slot_name)"+ofSlot, "")
 }
@@ -159,7 +167,7 @@ func TestAReplicaDecodesForAPrimaryWithNoSlot(t *testing.T) {
 	s.write(10)
 	require.Eventually(t, func() bool {
 		p := s.Process(replicas[0].Name)
-		return p.Role == wire.Joining && strings.Contains(p.Why, "slot waits")
+		return p.Role == wire.Joining && strings.Contains(p.Why, "lacks the change stream's slot")
 	}, patience, poll)
 
 	// Only the seat with no slot holds the last write, so it must win.

@@ -31,7 +31,8 @@ func TestAnOpenWriteGivesWayToASecondSlot(t *testing.T) {
 
 	s.loseSlot(replicas[0].Name)
 	s.write(10)
-	s.awaitWhy(replicas[0].Name, "slot waits")
+	s.awaitWhy(replicas[0].Name, "lacks the change stream's slot")
+	require.Eventually(t, func() bool { return !s.Process(old.Name).Whole }, patience, poll)
 	time.Sleep(3 * time.Second)
 	_, err = job.Exec(t.Context(), "INSERT INTO t VALUES (-2)")
 	require.NoError(t, err, "two seats can still decode")
@@ -103,6 +104,52 @@ func TestTheStreamOutlastsTheLossOfItsLastSlot(t *testing.T) {
 		return err != nil || s.keys(primary.DataDir) == "[1 20]"
 	}, patience, poll)
 	knownbug.Expect(t, "faults-in-turn-stop-the-stream", err, "no seat can decode")
+}
+
+// Nothing can end the part, so no slot can be made. Its row is in WAL that the replicas have dropped by then.
+func TestTheStreamOutlastsFaultsInTurnBesideAPreparedPart(t *testing.T) {
+	s := startShard(t, map[string]string{"wal_keep_size": "0", "max_wal_size": "32MB"})
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+	old, replicas := s.Primary(0), s.Replicas(0)
+	s.onPrimary("BEGIN; INSERT INTO public.t VALUES (41); PREPARE TRANSACTION 'job'")
+	for range 3 {
+		s.onPrimary("SELECT pg_logical_emit_message(false, 'padding', ''), pg_switch_wal(); CHECKPOINT")
+	}
+	for _, replica := range replicas {
+		s.dropSlot(replica.Name)
+		s.write(10)
+		require.Eventually(t, func() bool { return strings.Contains(dev.LogTail(replica.Log, 10000), "took the primary's slot") }, patience, poll)
+		s.WaitWhole()
+	}
+	s.Kill(old.Name)
+	s.Wipe(old.Name)
+	s.PrimaryAfter(0, old.Epoch)
+	s.AwaitWritable(0, 0)
+	s.write(10)
+	s.onPrimary("COMMIT PREPARED 'job'")
+	s.written++
+	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
+}
+
+func TestSavepointsKeepNoNewDiskFromTheStream(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(10)
+	replica, job, plain := s.Replicas(0)[0].Name, s.Connect(0), s.Connect(0)
+	_, err := job.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (-1)"+strings.Repeat("; SAVEPOINT s; UPDATE t SET pad = '' WHERE k = -1; RELEASE s", 100))
+	require.NoError(t, err)
+	_, err = plain.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (21)")
+	require.NoError(t, err)
+	s.Kill(replica)
+	s.Wipe(replica)
+	s.Start(replica)
+	s.write(10)
+	s.awaitLogs(1, replica)
+	s.WaitWhole()
+	_, err = job.Exec(t.Context(), "COMMIT")
+	require.ErrorContains(t, err, "40001")
+	_, err = plain.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err, "it was in nobody's way")
 }
 
 func TestAReplicaReplacesASlotThatHasLostItsFile(t *testing.T) {

@@ -68,6 +68,16 @@ func (v view) expiredElsewhere() (through changes.Position) {
 	return through
 }
 
+// peersCanDecode says that either could take over the stream.
+func (v view) peersCanDecode() bool {
+	return v.present(0) && v.peers[0].canDecode() && v.present(1) && v.peers[1].canDecode()
+}
+
+// mayBorrow says that the primary has a slot to lend, and that the third seat can carry the shard while this one takes it.
+func (v view) mayBorrow() bool {
+	return v.present(0) && v.present(1) && slices.ContainsFunc(v.peers[:], func(peer state) bool { return peer.Leads && peer.canDecode() })
+}
+
 // awaited says that a consumer waits for the shard's lines.
 func (v view) awaited() bool { return v.own.Consumers+v.peers[0].Consumers+v.peers[1].Consumers > 0 }
 

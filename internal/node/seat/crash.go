@@ -101,7 +101,7 @@ func storeWAL(ctx context.Context, s *Seat, task election.Task) error {
 		return err
 	}
 	receiver := &relay.Receiver{
-		Epoch: task.Epoch, Grants: &s.grants,
+		Epoch: task.Epoch, Grants: &s.grants, Meter: &s.intake.meter,
 		Held: s.settledAt.LSN, Flushed: func(end wal.LSN) bool { return s.flushed(task, end) }, Replayed: func(wal.LSN) {}, Timed: s.instruments.Disk.Add,
 	}
 	return relay.StandIn{User: postgres.Superuser, Epoch: task.Epoch, Log: data.Append(from)}.Run(ctx, receiver, primary)

@@ -114,6 +114,8 @@ type replica struct {
 	// complete is the seat's, so that reads go on while a new primary settles the parts that it found.
 	complete *completeness
 
+	// loan is set by tend, before it ends the task with errNoSlot.
+	loan *postgres.Loan
 	// shutBy tells an operator what keeps PostgreSQL from taking connections.
 	shutBy atomic.Pointer[string]
 	// muted says that the data differs from the peers', and so may answer no client.

@@ -55,7 +55,8 @@ type heartbeat struct {
 	Witnessed *vouch.Durable `cbor:",omitempty"`
 	Arrival   vouch.Arrival  `cbor:",omitzero"`
 	// Term is an established primary's.
-	Term wire.Term `cbor:",omitzero"`
+	Term  wire.Term `cbor:",omitzero"`
+	Reach reach     `cbor:",omitempty"`
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -95,7 +96,7 @@ func (s *Seat) replicaLags() (lags [2]time.Duration) {
 
 func (s *Seat) sendHeartbeat() {
 	t, _ := s.process.Topology.Current()
-	h, beat := &s.heartbeats, heartbeat{Message: s.machine.Message(), Staleness: never, Topology: t.Version}
+	h, beat := &s.heartbeats, heartbeat{Message: s.machine.Message(), Staleness: never, Topology: t.Version, Reach: s.audience.reach()}
 	if s.primary != nil && s.primary.epoch == beat.Epoch {
 		beat.Durable, beat.Unsettled = s.primary.answer()
 		beat.Rest = s.rest.resting
@@ -144,7 +145,7 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]
 		h.vouched[beat.From], h.lossy[beat.From], h.recorded[beat.From] = beat.Vouched, beat.Lossy, beat.Recorded
-		h.arrivals[beat.From] = beat.Arrival
+		h.arrivals[beat.From], s.audience.peers[beat.From] = beat.Arrival, beat.Reach
 		h.terms.Note(beat.Term)
 		if beat.Witnessed != nil {
 			h.witnessed[beat.From] = *beat.Witnessed

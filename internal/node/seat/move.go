@@ -73,7 +73,7 @@ func (s *Seat) considerMoving() {
 		return
 	}
 	successor, why := s.machine.Advisor().Move()
-	if successor == election.Nobody || !p.established || pulse.Steady() {
+	if successor == election.Nobody || !p.established || s.wouldDesert(successor) || pulse.Steady() {
 		return
 	}
 	s.log.Info("moving the lead", "to", s.names[successor], "why", why)

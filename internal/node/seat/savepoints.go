@@ -9,11 +9,18 @@ import (
 )
 
 // watchSavepoints keeps what status says of a transaction that holds this replica's PostgreSQL shut, until that opens.
-func (r *replica) watchSavepoints(ctx context.Context, server *postgres.Server, leader postgres.Source) {
+// It ends that transaction if the seat could not continue the change stream, since it gets no log or slot while it is shut.
+func (s *Seat) watchSavepoints(ctx context.Context, r *replica, server *postgres.Server, leader postgres.Source) {
 	const interval = 2 * time.Second
 	defer r.shutBy.Store(nil)
 	for chans.Sleep(ctx, interval) && !server.Accepting() {
 		if !server.AwaitsSnapshot(ctx) {
+			continue
+		}
+		if !s.holdsStream() {
+			if ended, _ := leader.EndOverflowed(ctx); ended { // a failure is tried again
+				s.log.Warn("ended the transactions with over 64 savepoints, which kept this seat from getting the change stream")
+			}
 			continue
 		}
 		why := "it stores WAL, but can answer no reads until a transaction with over 64 savepoints has ended"

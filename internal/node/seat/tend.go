@@ -35,7 +35,7 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 			s.log.Warn("cannot free the files of old epochs", "err", err)
 		}
 	})
-	var covered, stopped int
+	var covered, stopped, slotless int
 	joined := false
 	for chans.Sleep(ctx, tendInterval) {
 		if staleness, _ := r.staleness(); staleness <= freshLimit {
@@ -46,6 +46,11 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 		} else if !joined {
 			s.repairs.Progress.Note("replaying WAL", r.behind())
 			s.hold.take(ctx, task.Epoch, s.source(task))
+		}
+		// A new slot is quicker, unless writes stay open.
+		if count(&slotless, joined && s.mayBorrowSlot(task)); slotless%(turn+1) == turn && s.borrowSlot(ctx, task, r) {
+			r.giveUp(errNoSlot)
+			return
 		}
 		next, due := s.limits.dueRefit(task.Epoch, running)
 		blocked := r.blocked.Load()

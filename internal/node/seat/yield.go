@@ -34,7 +34,7 @@ func (s *Seat) considerYielding() {
 		p.giveWay(handover)
 		return
 	}
-	if !p.leaving.yield() {
+	if s.wouldDesert(successor) || !p.leaving.yield() {
 		return
 	}
 	s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Advisor().Delays(s.names))
