@@ -90,6 +90,8 @@ type Row struct {
 	Query       string `json:"query"`
 	// FirstPID is that of the Session, and no column.
 	FirstPID uint32 `json:"first_pid,omitzero"`
+	// Sessions, which is no column either, counts those that the row stands for.
+	Sessions int `json:"sessions,omitzero"`
 	Private
 }
 

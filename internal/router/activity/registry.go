@@ -30,6 +30,8 @@ const (
 type survey struct {
 	// Only, if given, is the role whose sessions are wanted.
 	Only string `json:",omitempty"`
+	// Counts lets one row stand for all of those. Release 0.4.0 ignores it.
+	Counts bool `json:",omitempty"`
 	Viewer
 	Gaps bool
 	// Passed says that another process of the same router has passed it on.
@@ -52,6 +54,7 @@ type Registry struct {
 	Log      *slog.Logger
 	quota    waits.LogQuota
 	sessions sync.Map
+	census   census
 }
 
 // Add lists a session until it calls remove.
@@ -75,6 +78,12 @@ func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
 	listing.Handle(desk, func(ctx context.Context, asked survey) (rows []Row) {
 		if !asked.Passed && r.DialSiblings != nil {
 			rows = r.surveySiblings(ctx, asked)
+		}
+		if asked.Counts {
+			if count := r.census.count(asked.Only, current()); count > 0 {
+				rows = append(rows, Row{Role: asked.Only, Sessions: count})
+			}
+			return rows
 		}
 		for _, found := range r.sessions.Range {
 			if s, ok := found.(*Session); ok {
@@ -149,18 +158,6 @@ func List(ctx context.Context, routers question.Routers, viewer Viewer) (rows []
 		}
 	}
 	return rows, silent
-}
-
-// Count returns how many sessions a role has on the routers that answer in time.
-func Count(ctx context.Context, routers question.Routers, role string) (count int) {
-	ctx, cancel := context.WithTimeout(ctx, question.Patience)
-	defer cancel()
-	for _, answer := range listing.AskAll(ctx, routers, survey{Only: role}) {
-		if answer != nil {
-			count += len(slices.DeleteFunc(*answer, func(row Row) bool { return row.Role != role }))
-		}
-	}
-	return count
 }
 
 // Signal cancels a session's statement, or ends the session, if the viewer may. Unless that is

@@ -16,6 +16,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
@@ -39,6 +40,8 @@ type Fleet interface {
 type Server struct {
 	fleet   Fleet
 	readers *semaphore.Weighted
+	// presents are by shard.
+	presents chans.Rounds[int, changes.Position]
 }
 
 // NewServer returns a Server that reads from the fleet's nodes.

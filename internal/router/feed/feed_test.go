@@ -28,6 +28,8 @@ import (
 // seats is one shard whose log has lines of one size, numbered from 1.
 type seats struct {
 	sent atomic.Int64
+	// accepting, if set, holds dials until it is closed.
+	accepting chan struct{}
 
 	mu      sync.Mutex
 	sources []fleet.Source
@@ -87,6 +89,9 @@ func (s *seats) Sources(int) ([]fleet.Source, <-chan struct{}) {
 }
 
 func (s *seats) Dial(_ context.Context, _ int, zone topology.Zone, _ link.Purpose) (net.Conn, error) {
+	if s.accepting != nil {
+		<-s.accepting
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.asked = append(s.asked, zone)

@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
+	"zoneproof/internal/router/fleet"
 )
 
 // Notifications delivers those of a shard that follow a position, from seat after seat, and how far it has looked.
@@ -32,7 +33,18 @@ func (s *Server) Notifications(ctx context.Context, shard int, after changes.Pos
 }
 
 // Present returns a position of a shard's notifications that follows every commit which anyone has been told of.
-func (s *Server) Present(ctx context.Context, shard int) (present changes.Position, _ error) {
+// Callers share the question, since it takes a connection of its own.
+func (s *Server) Present(ctx context.Context, shard int) (changes.Position, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, fleet.MaxWait, cannotListen(shard, fleet.ErrNoPrimary))
+	defer cancel()
+	return s.presents.Ask(ctx, shard, func(ctx context.Context) (changes.Position, error) { return s.askPresent(ctx, shard) })
+}
+
+func cannotListen(shard int, cause error) error {
+	return failure(calls.CodeRetry, "Retry the transaction.", "cannot listen to shard %d: %v", shard, cause)
+}
+
+func (s *Server) askPresent(ctx context.Context, shard int) (present changes.Position, _ error) {
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	f := follower{fleet: s.fleet, shard: shard, purpose: changes.NotificationsPurpose, request: changes.Request{Snapshot: true}}
@@ -47,6 +59,6 @@ func (s *Server) Present(ctx context.Context, shard int) (present changes.Positi
 	case ctx.Err() != nil:
 		return present, context.Cause(ctx)
 	default:
-		return present, failure(calls.CodeRetry, "Retry the transaction.", "cannot listen to shard %d: %v", shard, err)
+		return present, cannotListen(shard, err)
 	}
 }

@@ -22,15 +22,12 @@ const confirmPatience = 25 * time.Millisecond
 func (f *Fleet) ConfirmCatalog(ctx context.Context, t Ticket) error {
 	ctx, cancel := context.WithDeadlineCause(ctx, t.Deadline(), ErrNoPrimary)
 	defer cancel()
-	// Callers share a question. The first that this one meets may have been asked too early.
-	for first := true; ; first = false {
-		own := false
-		select {
-		case result := <-f.catalogs.fetches.DoChan("any primary", func() (any, error) { own = true; return nil, f.askAnyPrimary() }):
-			if result.Err == nil && (own || !first) || f.life.Err() != nil {
-				return result.Err
-			}
-		case <-ctx.Done():
+	for {
+		_, err := f.confirmations.Ask(ctx, struct{}{}, func(ctx context.Context) (struct{}, error) { return struct{}{}, f.askAnyPrimary(ctx) })
+		if err == nil || f.life.Err() != nil {
+			return err
+		}
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 	}
@@ -96,8 +93,9 @@ func (f *Fleet) anyAdmitting() bool {
 }
 
 // askAnyPrimary adopts the catalog of the first primary that answers, if it is newer.
-func (f *Fleet) askAnyPrimary() error {
+func (f *Fleet) askAnyPrimary(wanted context.Context) error {
 	ctx, cancel := context.WithTimeout(f.life, MaxWait)
+	defer context.AfterFunc(wanted, cancel)()
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()

@@ -5,12 +5,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/handshake"
+	"zoneproof/internal/terse"
 )
 
 func TestClientsThatStallOrFailInAHandshakeKeepNobodyWaiting(t *testing.T) {
@@ -18,7 +24,7 @@ func TestClientsThatStallOrFailInAHandshakeKeepNobodyWaiting(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), handshakeTimeout/2)
 	defer cancel()
 	errStalled := errors.New("stalled")
-	for range cap(turns) + 1 {
+	for range cpu.Cores() + 1 {
 		for _, config := range []*tls.Config{
 			{NextProtos: []string{"unknown"}},
 			{NextProtos: []string{handshake.ALPN}, VerifyConnection: func(tls.ConnectionState) error { return errStalled }},
@@ -48,4 +54,42 @@ func (c *firstWriteOnly) Write(p []byte) (int, error) {
 	}
 	c.written = true
 	return c.Conn.Write(p)
+}
+
+// Each client gives up after a second and tries again, and the router needs five to serve them all.
+func TestAnImpatientCrowdGetsItsTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, work, patience = 1000, 5 * time.Millisecond, time.Second
+		q, began := &turnQueue{free: 1}, time.Now()
+		var crowd, hellos sync.WaitGroup
+		var admitted, wasted atomic.Int64
+		for i := range clients {
+			crowd.Go(func() {
+				for time.Sleep(time.Duration(i) * patience / clients); time.Since(began) < 2*clients*work; time.Sleep(time.Duration(i%200) * time.Millisecond) {
+					leaves, answered := time.Now().Add(patience), make(chan struct{})
+					gone := func() bool { return time.Now().After(leaves) }
+					hellos.Go(func() {
+						if q.take(gone) {
+							wasted.Add(terse.Choose[int64](gone(), 1, 0))
+							time.Sleep(work)
+							q.give()
+							time.Sleep(100 * time.Millisecond) // the rest of the login
+							close(answered)
+						}
+					})
+					select {
+					case <-answered:
+						admitted.Add(1)
+						return
+					case <-time.After(patience):
+					}
+				}
+			})
+		}
+		crowd.Wait()
+		hellos.Wait()
+		require.EqualValues(t, clients, admitted.Load())
+		require.Zero(t, wasted.Load())
+		require.Equal(t, 1, q.free)
+	})
 }

@@ -85,10 +85,17 @@ func (t Topic[Q, A]) AskEach(ctx context.Context, conns []net.Conn, question Q) 
 
 // AskAll returns each router's answer, or nil for one that gave none before ctx ended.
 func (t Topic[Q, A]) AskAll(ctx context.Context, routers Routers, question Q) []*A {
+	return t.AskOthers(ctx, routers, -1, question)
+}
+
+// AskOthers is AskAll, but leaves one router out.
+func (t Topic[Q, A]) AskOthers(ctx context.Context, routers Routers, self int, question Q) []*A {
 	answers := make([]*A, len(routers.Topology().Routers))
 	var asking sync.WaitGroup
 	for i := range answers {
-		asking.Go(func() { answers[i], _ = t.Ask(ctx, routers, i, question) })
+		if i != self {
+			asking.Go(func() { answers[i], _ = t.Ask(ctx, routers, i, question) })
+		}
 	}
 	asking.Wait()
 	return answers

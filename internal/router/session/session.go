@@ -13,7 +13,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/execute"
 	"zoneproof/internal/router/execute/executor"
@@ -136,15 +135,26 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s.carry(client, co, exec)
 	s.listHot(client, co, exec)
 	login := txn.Login{Settings: client.Settings, AdminOnly: client.AdminOnly, TakenOver: client.TakenOver(), Unconfirmed: client.Unconfirmed}
-	s.serve(login, srv.checkLimit(ctx, client.Role, login))
+	leave, refusal := srv.count(ctx, s.Activity(), login)
+	defer leave()
+	s.serve(login, refusal)
 }
 
-// checkLimit counts the session itself. So, as in PostgreSQL, two that race for a role's last place may both be refused.
-func (srv *Server) checkLimit(ctx context.Context, role catalog.Role, login txn.Login) error {
-	if role.Connections == nil || login.AdminOnly || login.TakenOver || activity.Count(ctx, srv.fleet, role.Name) <= *role.Connections {
-		return nil
+// count holds a session to its role's limit.
+func (srv *Server) count(ctx context.Context, s *activity.Session, login txn.Login) (leave func(), refusal error) {
+	limit := s.Login.Connections
+	if login.AdminOnly || login.TakenOver {
+		limit = nil
 	}
-	return pgmsg.NewError("53300", "too many connections for role %q", role.Name)
+	leave, within := srv.sessions.Count(ctx, srv.fleet, s, limit)
+	switch {
+	case within:
+	case ctx.Err() != nil:
+		refusal = pgmsg.NewError(pgmsg.CodeCannotConnect, "%v", context.Cause(ctx))
+	default:
+		refusal = pgmsg.NewError("53300", "too many connections for role %q", s.Login.Name)
+	}
+	return leave, refusal
 }
 
 func (s *session) serve(login txn.Login, refusal error) {

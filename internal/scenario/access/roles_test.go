@@ -63,6 +63,12 @@ func TestOnlyAMemberActsAsARole(t *testing.T) {
 				owner.must("REVOKE on_call FROM search")
 				search.refused(denied, sql)
 			}
+			owner.must("GRANT on_call TO search")
+			search.must(operate, "BEGIN", "SELECT count(*) FROM docs")
+			owner.must("REVOKE on_call FROM search")
+			_ = search.Exec(t.Context(), fmt.Sprintf("SELECT pg_terminate_backend(%d)", owner.PID())).Close() // its transaction may fail for the DDL
+			owner.must(who)
+			search.must("ROLLBACK")
 		})
 	})
 
