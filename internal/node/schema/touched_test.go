@@ -77,7 +77,7 @@ func testRandomDDL(t *testing.T, seed uint64) {
 	committed, accepted, changes := b.catalog(), 0, 0
 	for accepted < 80 {
 		own := *committed
-		own.Roles, own.RoleNames = nil, nil
+		own.Roles, own.RoleNames, own.Groups = nil, nil, nil
 		b.must("BEGIN")
 		for range 1 + random.IntN(16) {
 			sql := drawDDL(random)
