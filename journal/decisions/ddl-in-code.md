@@ -14,11 +14,11 @@ Only a block of pure DDL worked, since every shard could run that alike.
 ## Why it is right
 
 1. **The code sees what one PostgreSQL would.** It runs under [the watch](watching-dynamic-sql.md), which refuses any use of sharded rows, and shard 0 has all other rows.
-   DDL locks and scans sharded tables too. So the locks and counters are checked before each command, and what the command adds is excused. The trees are judged as always.
+   DDL locks and scans sharded tables too. So the locks and counters are checked before each command, and what the command adds is [audited](auditing-scans.md) and then excused. The trees are judged as always.
 2. **Each command is checked as a statement would be.** The first and the last event trigger call `begin_ddl` and `end_ddl`. Code can't call an event trigger's function, and the permit holds only for that stack.
 3. **Nothing commits unrepeated.** Each command is a row of `zoneproof.code_ddl`, so an exception handler takes both back. A deferred trigger refuses a commit while a row is left.
    Only a router's step, flagged as DDL and with one exact text, deletes them. That step also tells the node, before any commit, that its catalog is changing. A router of 0.3.1 never sends it, and its commit is refused.
-4. **The others run the same commands,** in the same order, from the same schema, under the same role and the recorded settings. The usual comparisons follow, and the commit has two phases.
+4. **The others run the same commands,** in the same order, from the same schema, under the same role and the recorded settings. Shard 0 [refuses](../bugs/repeated-ddl-sees-a-later-state.md) one whose rows could depend on any other state. The usual comparisons follow, and the commit has two phases.
    So failovers, moves, joins, backups and the change stream meet only ordinary DDL.
 5. **No command needed a router's help.** Shard 0 refuses one that changed a reference table, or a table with a global index or a spanning constraint. For any other sharded table the router allows a list of forms,
    planned under the catalogs from before and after. The other shards have no rows of the remaining tables.

@@ -19,7 +19,8 @@ func (j *job) copies() bool { return len(j.Steps) > 0 && j.Steps[len(j.Steps)-1]
 func (j queuing) queueCopy(step *wire.Step) {
 	b, flags, label := j.backend, step.Flags|j.portals[""], stepPart
 	j.noteSetval(flags&wire.CallsSetval != 0)
-	if j.beginWatch(flags); j.watch != nil {
+	j.beginAudit("", flags)
+	if j.beginWatch(flags); j.watch != nil || j.auditOpen {
 		label = guardedPart
 	}
 	if b.Execute(label, "", 0); step.Op == wire.Copy {

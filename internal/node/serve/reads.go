@@ -102,7 +102,7 @@ func readJudge(ctx context.Context, conn *pgconn.PgConn, wanted func(version uin
 // isInert reports whether a stream's first request is a whole transaction of inert reads.
 func (js *judges) isInert(r *wire.Request) bool {
 	whole := r.Open.Begin == "" && (r.End == wire.Commit || r.End == wire.Rollback)
-	return whole && flagsOf(r.Steps) == 0 && js.allSteps(r, (*inert.Judge).Inert)
+	return whole && flagsOf(r.Steps)&^wire.NoShardedRows == 0 && js.allSteps(r, (*inert.Judge).Inert)
 }
 
 // isTimeless reports whether the one statement of an inert request reads no clock.

@@ -67,6 +67,7 @@ type session struct {
 	// mayDefine counts the statements that may have made a custom setting, for all that the node knows.
 	mayDefine int
 	planning
+	auditing
 	context givenContext
 
 	// needsReset says that a statement may have left something in the session.

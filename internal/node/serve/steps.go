@@ -20,7 +20,10 @@ func (j queuing) queueSteps() (checkable bool) {
 	b, owed := j.backend, countOwed(j.Steps)
 	for i := range j.Steps {
 		step := &j.Steps[i]
-		if j.watch != nil && j.breaksWatch(step) {
+		if j.auditOpen && j.breaksAudit(step) {
+			j.endWatch()
+			j.endAudit()
+		} else if j.watch != nil && j.breaksWatch(step) {
 			j.endWatch()
 		}
 		if !j.ok() { // what ran apart has failed
@@ -47,6 +50,7 @@ func (j queuing) queueSteps() (checkable bool) {
 		case wire.ClosePortal:
 			b.ClosePortal(stepPart, step.Portal)
 			j.notePortal(step.Portal, 0)
+			delete(j.codeless, step.Portal)
 		}
 		j.leveling.after(step)
 		if i == owed-1 && j.ok() {
@@ -55,6 +59,7 @@ func (j queuing) queueSteps() (checkable bool) {
 		checkable = checkable || !b.Failed() || step.Op == wire.Query || step.Op == wire.Execute
 	}
 	j.endWatch()
+	j.endAudit()
 	if checkable = checkable && j.ok() && j.snapshot && !j.maintenance; checkable {
 		j.queueExtraChecks()
 	}
@@ -127,6 +132,7 @@ func (j queuing) prepare(step *wire.Step) string {
 	}
 	j.attestClock(step)
 	j.guardPlans(step)
+	j.auditPlanning(step)
 	j.beginWatch(step.Flags)
 	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{
@@ -161,13 +167,15 @@ func (s *session) notePortal(name string, flags wire.StepFlags) {
 
 func (j queuing) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) {
 	b := j.backend
+	j.beginAudit(portal, flags)
 	switch j.noteSetval(flags&wire.CallsSetval != 0); {
-	case flags&guardFlags == 0 || j.maintenance:
+	case flags&guardFlags == 0 && !j.auditOpen || j.maintenance:
 		b.Execute(stepPart, portal, maxRows)
 	case flags&wire.DDL != 0:
 		j.noteDDL()
 		j.uncached, j.snapshot = true, true
 		j.queueOwn(guardPart, b.OwnPortal(), j.key.BeginDDL(j.Catalog))
+		j.noteTracedDDL(flags)
 		b.Execute(guardedPart, portal, maxRows)
 		j.queueOwn(guardPart, b.OwnPortal(), j.key.EndDDL())
 	default:
@@ -177,9 +185,10 @@ func (j queuing) queueExecute(portal string, maxRows uint32, flags wire.StepFlag
 	}
 }
 
-// guardDynamic follows a statement that may have run dynamic SQL.
+// guardDynamic follows a statement that may have run SQL which no router has read.
 func (j queuing) guardDynamic(flags wire.StepFlags) {
 	if j.endWatch(); flags&wire.Unkeyed != 0 && j.ok() {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.CheckUnkeyed())
 	}
+	j.endAudit()
 }

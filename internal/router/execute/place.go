@@ -38,6 +38,7 @@ func (s *placer) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *p
 	at.Rereads = p.MayWrite() || p.HasAny(effect.CallsVolatile, effect.ReachesVolatile)
 	s.ExpectSteps(&at.Basis)
 	s.Tx.FollowCursors(p, &at.Basis)
+	s.Trace(p, at)
 	at.WritesRows, at.Ticks = p.Has(effect.CodeWrites) && !at.Footprint.Empty(), p.Ticks()
 	s.Tx.Expect(p)
 	at.Needs = p.Needs(scope.Catalog)
@@ -55,7 +56,9 @@ func (s *placer) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *p
 			at.Shards = at.Shards[:routed.Shards()]
 		}
 	case p.Kind == plan.Fetch || p.Kind == plan.Close:
-		*at, err = s.locateCursor(*at, p.Name)
+		if *at, err = s.locateCursor(*at, p.Name); p.Kind == plan.Fetch {
+			s.auditCursor(p, at)
+		}
 		return err
 	case route.Target == plan.SomeShards:
 		at.Scope, at.Shards, at.Rows = wire.ManyShards, route.Shards, route.Rows
@@ -69,10 +72,22 @@ func (s *placer) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *p
 	if (p.Tag == "EXPLAIN" || p.ComputesAtHome() && at.Shard != 0 || p.Has(effect.RepeatsEdits)) && at.Shards == nil && len(p.Settings) == 0 { // a spread tells the route, gets values and updates copies
 		at.Shards = []int{at.Shard}
 	}
+	if p.Has(effect.Fetches) {
+		s.AuditFetch(p, at)
+	}
 	if err := cursor.CheckFetchesInCode(s.Env, p, at); err != nil {
 		return err
 	}
 	return s.Co.Isolate(p, at)
+}
+
+// auditCursor has the shard hold a FETCH to what was foreseen of its cursor.
+func (s *placer) auditCursor(p *plan.Plan, at *txn.Place) {
+	if known := s.names.portals.get(p.Name); known != nil {
+		at.Flags |= s.AuditPortal(&known.place)
+	} else {
+		s.AuditFetch(p, at)
+	}
 }
 
 // locateCursor finds a cursor's shard. One that the router doesn't know may have been opened by a function.

@@ -44,7 +44,10 @@ func defaultOf(command *pg.Node) *pg.Constraint {
 
 // planAdditions returns nil if the statement adds no such column.
 func planAdditions(n naming.Names, stmt *pg.AlterTableStmt) (_ *Additions, refusal error) {
-	table, _ := n.Relation(stmt.GetRelation())
+	table, err := n.Relation(stmt.GetRelation())
+	if err != nil {
+		return nil, terse.Choose(slices.ContainsFunc(stmt.GetCmds(), func(command *pg.Node) bool { return defaultOf(command) != nil }), err, nil)
+	}
 	x, ask := &Additions{stmt: stmt}, new(pg.SelectStmt)
 	then := &pg.AlterTableStmt{Relation: stmt.GetRelation(), Objtype: stmt.GetObjtype()}
 	for i, command := range stmt.GetCmds() {

@@ -53,6 +53,9 @@ type analysis struct {
 func newAnalysis(r *reader, n naming.Names, s *Statement, plan Plan) *analysis {
 	found := finding.New(n, s.text(), &r.steps)
 	found.Set = plan.Effects
+	if r.session.Index == nil {
+		r.session = n
+	}
 	a := &analysis{Findings: found, code: code{found, r}, locks: lockUses{found}, indexes: indexUses{Findings: found}, statement: s, plan: &plan}
 	a.objects, a.system = objectUses{Findings: found, plan: &plan}, systemUses{Findings: found, objects: &a.objects}
 	a.statistics, a.copies = statisticsUses{Findings: found, plan: &plan}, copyUses{found, &plan}
@@ -85,6 +88,7 @@ func analyze(n naming.Names, s *Statement, plan Plan, node *pg.Node) (*Plan, err
 
 // finish returns the plan, with all the effects that were found.
 func (a *analysis) finish() (*Plan, error) {
+	a.plan.placement.foresight = a.foresee()
 	a.concludeZone()
 	a.concludeClock()
 	a.concludeCalls()

@@ -68,6 +68,8 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	case *pg.AlterRoleStmt, *pg.AlterRoleSetStmt, *pg.AlterDatabaseSetStmt:
 		a.Add(effect.Irregular)
 		a.Refuse(errStoringInCode)
+	case *pg.TruncateStmt:
+		a.code.truncate(stmt)
 	case *pg.ConstraintsSetStmt:
 		a.Add(effect.SetsConstraints)
 	case *pg.VariableShowStmt:
@@ -83,6 +85,9 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	}
 	plan, err := planDefinition(a.Names, stmt)
 	a.AddIf(err != nil || plan.Kind != DDL || plan.Bulk() || plan.Has(effect.ForeignKeyAcross) || plan.placement.refusal != nil, effect.Irregular)
+	// The catalog knows what the block has renamed by its former name, and only shard 0 tells which pieces ran code on sharded rows.
+	a.AddIf(err == nil && (plan.Foresight().ReadsAtHand || f.renames && evaluatesForRows(stmt)), effect.Irregular)
+	f.renames = f.renames || renamesCodeOrTable(stmt)
 	a.AddIf(err == nil && plan.Alteration != nil, effect.AltersSpanning)
 	f.keyChecks.add(a.Names, stmt)
 }

@@ -133,12 +133,12 @@ func planLock(n naming.Names, stmt *pg.LockStmt) *Plan {
 	plan := &Plan{Kind: Lock, Tag: "LOCK TABLE", Effects: effect.Of(effect.Writes, effect.NoSnapshot, effect.NeedsHome)}
 	for _, table := range stmt.GetRelations() {
 		switch r, err := n.Relation(table.GetRangeVar()); {
-		case r == nil:
+		case r == nil && err == nil:
 			plan.Effects.Add(effect.UnknownRelation)
 		case err != nil || r.Key != "" || r.Reference || r.ReadsSharded:
 			const shareMode = 5
 			plan.placement.everywhere = true
-			plan.Effects.AddIf(stmt.GetMode() >= shareMode && !r.Reference && n.NumbersSharded, effect.BarsInserts)
+			plan.Effects.AddIf(stmt.GetMode() >= shareMode && (err != nil || !r.Reference) && n.NumbersSharded, effect.BarsInserts)
 		}
 	}
 	return plan

@@ -34,6 +34,11 @@ type reader struct {
 	visited        map[codeKey]bool
 	depth          int
 	repeated, grew bool
+	// session has the names of the statement itself.
+	session naming.Names
+	// metFunction says that it has read one of the users'.
+	// metOtherNames says that one takes its path from a caller, under which names mean something else than in the session.
+	metFunction, metOtherNames bool
 }
 
 // codeKey names code with all that its meaning depends on.
@@ -205,6 +210,11 @@ func (c code) runHook(r *catalog.Relation, hook *catalog.Hook, reading bool) {
 	c.noteLateCode(hook, e)
 	c.noteTurns(hook, e)
 	c.run(e, "", nil)
+	if hook.Deferrable && c.Names.SearchPath != c.reader.session.SearchPath { // by the commit, a function's own path has ended
+		late := naming.New(c.Names.Index, Scope{SearchPath: c.reader.session.SearchPath, Role: c.Names.Role})
+		under := newAnalysis(c.reader, late, &Statement{}, Plan{}).code
+		c.run(c.reader.effectsOf(codeKeyOf(late, nil, hook), func() *finding.Effects { return under.readHook(r, hook) }), "", nil)
+	}
 }
 
 func (c code) readHook(r *catalog.Relation, hook *catalog.Hook) *finding.Effects {
@@ -213,7 +223,7 @@ func (c code) readHook(r *catalog.Relation, hook *catalog.Hook) *finding.Effects
 		passed := newAnalysis(c.reader, c.Names, &Statement{}, Plan{})
 		target := &pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}
 		passed.code.fireSome(target, hook.On, r.Kind == catalog.View, nil) // a cascade meets no policy, and a child only its parent's
-		if table, _ := c.Names.Relation(target); r.Reference && table != nil && table.Key != "" {
+		if table := c.Relation(target); r.Reference && table != nil && table.Key != "" {
 			passed.copies.noteCascade()
 		}
 		return newFrame(c, "").conclude(passed)

@@ -34,7 +34,7 @@ func orderStored(n naming.Names, node *pg.Node) string {
 	node = proto.CloneOf(node)
 	a := newAnalysis(new(reader), n, &Statement{breaksTies: isPolicy, sortsInputs: true, stored: true}, Plan{})
 	if stmt, ok := ast.Unwrap(node).(policyStmt); ok {
-		table, _ := n.Relation(stmt.GetTable())
+		table := a.Relation(stmt.GetTable())
 		row := confine.RowSource{Columns: a.columnsOf(table, confine.NoSlot)}.Aliased(stmt.GetTable().GetRelname(), nil)
 		row.Tables[0].Sharded = true // or it may become so
 		a.walk(confine.NewLevel(nil).Seeing(row), stmt.GetQual(), stmt.GetWithCheck())

@@ -76,7 +76,7 @@ func (q *copyQuery) readFrom() {
 				return
 			}
 		}
-		r, _ := q.a.Names.Relation(v)
+		r := q.a.Relation(v)
 		if r == nil || !r.Reference {
 			return
 		}

@@ -6,8 +6,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"zoneproof/internal/catalog"
-	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
@@ -62,7 +60,8 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 		return nil, err
 	}
 	if plan, err := planConcurrent(n, stmt); plan != nil {
-		plan.placement.refusal, plan.placement.rebuilds = checkCodeOfDefinition(n, stmt), rebuiltBy(stmt)
+		plan.placement.rebuilds = rebuiltBy(stmt)
+		_, plan.placement.refusal = checkCodeOfDefinition(n, stmt)
 		return plan, err
 	}
 	if err := cmp.Or(checkDefinition(stmt), checkStoredCalls(stmt)); err != nil {
@@ -74,8 +73,8 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 		}}, nil
 	}
 	plan := ddlPlan()
-	plan.placement.refusal, plan.placement.needsIndex = checkCodeOfDefinition(n, stmt), needsIndex(stmt)
-	plan.Alteration, plan.placement.rebuilds = alterationOf(n, stmt), rebuiltBy(stmt)
+	plan.placement.foresight.ReadsAtHand, plan.placement.refusal = checkCodeOfDefinition(n, stmt)
+	plan.Alteration, plan.placement.rebuilds, plan.placement.needsIndex = alterationOf(n, stmt), rebuiltBy(stmt), needsIndex(stmt)
 	if reindex, ok := stmt.(*pg.ReindexStmt); ok {
 		plan.placement.reindex = &Reindex{reindex}
 	}
@@ -95,82 +94,6 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 // checkPath refuses a search path under which new objects are temporary.
 func checkPath(n naming.Names) error {
 	return terse.Choose(len(n.Path) > 0 && n.Path[0] == ast.TemporarySchema, errTemporary, nil)
-}
-
-// checkCodeOfDefinition refuses DDL that runs code on every shard, unless that
-// code keeps to the row at hand.
-func checkCodeOfDefinition(n naming.Names, stmt proto.Message) error {
-	a := rowCode{newAnalysis(new(reader), n, &Statement{}, Plan{})}
-	a.enter(newFrame(a.code, "the statement"))
-	switch stmt := stmt.(type) {
-	case *pg.TruncateStmt:
-		for _, table := range stmt.GetRelations() {
-			a.code.fire(table.GetRangeVar(), catalog.Truncate)
-		}
-	case *pg.AlterTableStmt:
-		a.alter(stmt)
-	case *pg.IndexStmt:
-		if table, _ := n.Relation(stmt.GetRelation()); table != nil {
-			a.walk(a.seeingRowOf(table), append(stmt.GetIndexParams(), stmt.GetWhereClause())...)
-			a.forgetHomeOn(table)
-		}
-	case *pg.AlterDomainStmt:
-		a.walk(confine.NewLevel(nil), stmt.GetDef())
-	}
-	if a.Has(effect.WritesCopies) {
-		return errCopiesApart
-	}
-	e := a.frame.conclude(a.analysis)
-	if _, truncates := stmt.(*pg.TruncateStmt); e.Has(effect.Notifies) && !truncates { // only shard 0 sends the notifications of DDL
-		return sqlerr.Unsupported("DDL that may send a notification for each row", "Change the schema first, and then the rows.")
-	}
-	if e.Refusal != nil || e.HasAny(effect.Dynamic, effect.Declared, effect.Defines, effect.NeedsHome) || len(e.Keys) > 0 {
-		return cmp.Or(e.Refusal, sqlerr.Unsupported("DDL that runs code which may use other rows than the one at hand",
-			"Every shard would run it on its own rows. Change the schema first, and then the rows."))
-	}
-	return nil
-}
-
-// rowCode walks the expressions that DDL evaluates for the rows that exist.
-type rowCode struct{ *analysis }
-
-func (d rowCode) seeingRowOf(table *catalog.Relation) *confine.Namespace {
-	return confine.NewLevel(nil).Seeing(confine.RowSource{Columns: d.columnsAtHand(table)}.Aliased(table.Name, nil))
-}
-
-// alter analyzes the expressions that ALTER TABLE evaluates for the rows that exist.
-func (d rowCode) alter(stmt *pg.AlterTableStmt) {
-	table, _ := d.Names.Relation(stmt.GetRelation())
-	if table == nil {
-		return
-	}
-	n := d.seeingRowOf(table)
-	for _, node := range stmt.GetCmds() {
-		switch command := node.GetAlterTableCmd(); command.GetSubtype() {
-		case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint:
-			d.walk(n, node)
-			d.checkAddedCasts(table, command.GetDef().GetConstraint())
-		case pg.AlterTableType_AT_AlterColumnType:
-			d.Remove(effect.Clock, effect.NamesTransaction)
-			using := command.GetDef().GetColumnDef()
-			if d.walk(n, node); (d.Has(effect.Clock) || d.Names.IsTimeType(using.GetTypeName()) && mentionsTimeWord(using.GetRawDefault())) && table.Key != "" {
-				d.RefuseIfSharded(sqlerr.Unsupported("USING the current time on a sharded table", "Each shard has its own. Write the time as a literal."))
-			}
-			d.objects.retype(n, table, command.GetName(), using)
-			if d.Has(effect.NamesTransaction) && table.Key != "" {
-				d.RefuseIfSharded(sqlerr.Unsupported("USING the transaction's id on a sharded table", "Each shard has its own. Write a literal."))
-			}
-		default:
-		}
-	}
-	d.forgetHomeOn(table)
-}
-
-// forgetHomeOn is for an expression that DDL evaluates for a table's rows. Only shard 0 has those of an unsharded one.
-func (d rowCode) forgetHomeOn(table *catalog.Relation) {
-	if table.Key == "" && !table.Reference {
-		d.Remove(effect.NeedsHome)
-	}
 }
 
 func ddlPlan() *Plan {

@@ -57,7 +57,7 @@ func planInsert(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 	a := newAnalysis(new(reader), n, s, Plan{})
 	a.insert(stmt, nil)
 	a.CheckShadows()
-	table, _ := n.Relation(stmt.GetRelation())
+	table := a.Relation(stmt.GetRelation())
 	if a.Err != nil || a.Refusal != nil || table == nil || table.Key == "" || a.strays(table) != nil {
 		return plan, nil
 	}
@@ -76,8 +76,8 @@ func planInsert(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 
 // mayDrawAtHome spares nearly every INSERT of one key a second analysis. A lone row of VALUES may stand for several.
 func mayDrawAtHome(n naming.Names, plan *Plan, stmt *pg.InsertStmt) bool {
-	table, _ := n.Relation(stmt.GetRelation())
-	return plan.Has(effect.Draws) && table != nil && table.Key != "" && !slices.ContainsFunc(stmt.GetSelectStmt().GetSelectStmt().GetValuesLists(), func(row *pg.Node) bool { return n.ReturnsSet(row) }) &&
+	table, err := n.Relation(stmt.GetRelation())
+	return err == nil && plan.Has(effect.Draws) && table != nil && table.Key != "" && !slices.ContainsFunc(stmt.GetSelectStmt().GetSelectStmt().GetValuesLists(), func(row *pg.Node) bool { return n.ReturnsSet(row) }) &&
 		slices.ContainsFunc(table.Defaults, func(d catalog.Default) bool { return d.Column != table.Key && !d.Clock })
 }
 

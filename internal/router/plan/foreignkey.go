@@ -46,8 +46,9 @@ func (c *keyChecks) add(n naming.Names, stmt proto.Message) {
 	case *pg.AlterObjectSchemaStmt:
 		c.outdates, c.renames = c.outdates || namesPlaced(stmt.GetRelation()), true
 	case *pg.AlterTableStmt:
-		child, _ := n.Relation(stmt.GetRelation())
-		c.addClause(n, child, stmt)
+		for _, child := range meaningsOrNil(n, stmt.GetRelation()) {
+			c.addClause(n, child, stmt)
+		}
 	}
 }
 
@@ -58,17 +59,26 @@ func (c *keyChecks) addClause(n naming.Names, child *catalog.Relation, node prot
 		if node.GetPktable() == nil {
 			break
 		}
-		parent, _ := n.Relation(node.GetPktable())
-		if across := spans(node, child, parent); node.GetSkipValidation() {
-			c.outdates = c.outdates || across
-		} else {
-			c.any, c.across, c.placed = true, c.across || across, c.placed || isPlaced(child) || isPlaced(parent)
+		for _, parent := range meaningsOrNil(n, node.GetPktable()) {
+			if across := spans(node, child, parent); node.GetSkipValidation() {
+				c.outdates = c.outdates || across
+			} else {
+				c.any, c.across, c.placed = true, c.across || across, c.placed || isPlaced(child) || isPlaced(parent)
+			}
 		}
 	case *pg.AlterTableCmd:
 		c.any = c.any || node.GetSubtype() == pg.AlterTableType_AT_ValidateConstraint
 		c.across = c.across || validatedBy(child, node) != 0
 	}
 	ast.EachChild(node, func(part proto.Message) { c.addClause(n, child, part) })
+}
+
+// meaningsOrNil has one nil for a name that the catalog lacks.
+func meaningsOrNil(n naming.Names, name *pg.RangeVar) []*catalog.Relation {
+	if all := n.Meanings(name); all != nil {
+		return all
+	}
+	return []*catalog.Relation{nil}
 }
 
 func isPlaced(r *catalog.Relation) bool { return r != nil && (r.Key != "" || r.Reference) }
@@ -113,11 +123,11 @@ type Validation struct {
 
 // validationOf returns nil if a statement does anything more.
 func validationOf(n naming.Names, stmt *pg.AlterTableStmt) *Validation {
-	if len(stmt.GetCmds()) != 1 {
+	table, err := n.Relation(stmt.GetRelation())
+	if err != nil || len(stmt.GetCmds()) != 1 {
 		return nil
 	}
 	stmt = proto.CloneOf(stmt)
-	table, _ := n.Relation(stmt.GetRelation())
 	command := stmt.GetCmds()[0].GetAlterTableCmd()
 	if id := validatedBy(table, command); id != 0 {
 		return &Validation{ID: id}

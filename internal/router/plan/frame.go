@@ -52,6 +52,8 @@ type frame struct {
 	// written is set for a body as its author wrote it, where a literal's type doesn't show.
 	written                 bool
 	opensCursor, usesCursor bool
+	// renames says that a block's DDL so far has given a table, a function or a type another name.
+	renames bool
 	// returnsOther is set if it may return something that is neither NEW nor OLD.
 	returnsOther bool
 	// executed has the texts of dynamic SQL, and assigned the expressions that each variable gets.
@@ -91,6 +93,7 @@ func newFrame(caller code, what string) *frame {
 
 func (c code) functionFrame(function *catalog.Function) *frame {
 	f := newFrame(c, fmt.Sprintf("function %q", function.Name))
+	c.reader.metFunction = true
 	f.label, f.shadowsColumns, f.written = function.Name, function.Language == "plpgsql", true
 	f.plainSQL = function.Language == "sql"
 	f.AddIf(function.Language != "" && !f.plainSQL && !f.shadowsColumns, effect.Dynamic, effect.Undeclarable)
@@ -99,11 +102,11 @@ func (c code) functionFrame(function *catalog.Function) *frame {
 	}
 	f.AddIf(function.Volatile, effect.ReachesVolatile)
 	f.ownSnapshots = function.Volatile
-	path, role := f.names.SearchPath, cmp.Or(function.Definer, f.names.Role)
+	path, role, inheritsPath := f.names.SearchPath, cmp.Or(function.Definer, f.names.Role), true
 	for _, setting := range function.Settings {
 		switch name, value, _ := strings.Cut(setting, "="); lexer.LowerASCII(name) {
 		case "search_path":
-			path = value
+			path, inheritsPath = value, false
 		case "role":
 			role = value
 		case keepsToShard:
@@ -116,6 +119,7 @@ func (c code) functionFrame(function *catalog.Function) *frame {
 	}
 	f.names = naming.New(f.names.Index, Scope{SearchPath: path, Role: role})
 	f.ownSettings = f.ownSettings || !f.names.AgreesWith(c.Names)
+	c.reader.metOtherNames = c.reader.metOtherNames || inheritsPath && !c.Names.AgreesWith(c.reader.session)
 	f.result = &variable{keyType: terse.Choose(function.GivesInteger, catalog.IntegerKey, ""), object: function.Gives != ""}
 	f.result.time, f.givesOIDs = function.Converts, oidResults(function)
 	number := 0
@@ -300,6 +304,7 @@ func (f *frame) codeStatement(a *analysis, node *pg.Node, n *confine.Namespace) 
 		if stmt.GetOptions()&cursorWithHold != 0 {
 			a.Refuse(ErrHoldInCode)
 		}
+		a.Add(effect.OpensCursor)
 		a.query(stmt.GetQuery(), n)
 	case *pg.VariableSetStmt:
 		a.changeSetting(SettingChange{Name: terse.Choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), Local: stmt.GetIsLocal()})

@@ -78,8 +78,7 @@ type scan struct {
 
 func (a *analysis) open(v *pg.RangeVar, events catalog.Events, assigned ...*pg.Node) scan {
 	var s scan
-	r, err := a.Names.Relation(v)
-	a.RefuseIfSharded(err)
+	r := a.Relation(v)
 	if a.code.fire(v, events, assigned...); a.locking {
 		a.code.meetUpdatePolicies(v, map[*catalog.Relation]bool{})
 	}

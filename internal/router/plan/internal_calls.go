@@ -14,6 +14,7 @@ import (
 
 // internalFunctions each do one shard's share of something that a router does on all. They run as the client's role, so no privilege can hide them.
 var internalFunctions = terse.SetOf(`setval draw notify
+	begin_audit end_audit audit_triggers note_traced fence_deferred fence_triggers
 	take_edits repeat_edits repeat_locks begin_rounds note_equal_copies
 	assign_key assign_copies register_global_index put_in_outbox post_entry open_empty_index finish_index_concurrently withdraw_index
 	survey_table mute_table shard_tables rewind_sequences delete_leaving fetch_leaving store_arrivals finish_sharding

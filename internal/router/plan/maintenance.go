@@ -16,8 +16,8 @@ func locksOwnTables(n naming.Names, stmt proto.Message) bool {
 		return stmt.GetKind() != pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA
 	case *pg.VacuumStmt:
 		return rewrites(stmt) && (len(stmt.GetRels()) == 0 || slices.ContainsFunc(stmt.GetRels(), func(rel *pg.Node) bool {
-			table, _ := n.Relation(rel.GetVacuumRelation().GetRelation())
-			return table == nil
+			table, err := n.Relation(rel.GetVacuumRelation().GetRelation())
+			return err != nil || table == nil
 		}))
 	}
 	return false

@@ -70,7 +70,7 @@ func (u *copyUses) lockCopies(stmt *pg.SelectStmt) {
 // lockAssigned follows a SET list. An upsert or a trigger locks the row first, and as FOR UPDATE
 // does if the list names a unique column, though the row may then keep its key or stay as it is.
 func (u *copyUses) lockAssigned(v *pg.RangeVar, assignments []*pg.Node, upsert bool) {
-	table, _ := u.Names.Relation(v)
+	table := u.Relation(v)
 	if table != nil && (upsert || table.TriggersFirst) && slices.ContainsFunc(assignments, func(node *pg.Node) bool {
 		return slices.Contains(table.Unique, node.GetResTarget().GetName())
 	}) {

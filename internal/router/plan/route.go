@@ -116,6 +116,7 @@ type placement struct {
 	// revives is for Revives, and needsIndex for BeyondFirstShard.
 	revives    string
 	needsIndex bool
+	foresight  Foresight
 
 	sourcing   Sourcing
 	copy       *Copy

@@ -52,8 +52,10 @@ type Alteration struct {
 func alterationOf(n naming.Names, stmt proto.Message) *Alteration {
 	var a Alteration
 	add := func(name *pg.RangeVar) {
-		if r, _ := n.Relation(name); r != nil && slices.ContainsFunc(r.Hooks, func(h catalog.Hook) bool { return h.Spans != "" }) {
-			a.Tables = append(a.Tables, catalog.Name{Schema: name.GetSchemaname(), Name: r.Name})
+		if slices.ContainsFunc(n.Meanings(name), func(r *catalog.Relation) bool {
+			return slices.ContainsFunc(r.Hooks, func(h catalog.Hook) bool { return h.Spans != "" })
+		}) {
+			a.Tables = append(a.Tables, catalog.Name{Schema: name.GetSchemaname(), Name: name.GetRelname()})
 		}
 	}
 	switch stmt := stmt.(type) {

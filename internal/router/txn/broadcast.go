@@ -44,12 +44,13 @@ func (co *Coordinator) ShareSetting(name, value string) error {
 
 // broadcastNow is Broadcast for a statement that may fail. It runs on one part at least.
 // The present parts then run some checks.
-func (co *Coordinator) broadcastNow(sql string, checks ...wire.Step) error {
+func (co *Coordinator) broadcastNow(sql string, flags wire.StepFlags, checks ...wire.Step) error {
 	fresh := co.Tx.Untouched()
 	if fresh {
 		co.join(&Place{Shard: co.AnyShard()}, false)
 	}
 	steps := append([]wire.Step{wire.QuietStep(sql)}, checks...)
+	steps[0].Flags |= flags
 	err := co.fireDeferred(co.Tx.parts, func(p *part) *exchange {
 		own := slices.Clone(steps)
 		if p.wrote && p.hasSnapshot { // SET CONSTRAINTS may fire triggers

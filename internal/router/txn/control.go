@@ -32,7 +32,7 @@ func (co *Coordinator) setModes(modes plan.Modes) error {
 	}
 	if len(tx.parts) == 0 && len(tx.savepoints) == 0 {
 		tx.opening = overlay(tx.opening, modes)
-	} else if err := co.broadcastNow(modesPrefix + spellModes(modes)); err != nil {
+	} else if err := co.broadcastNow(modesPrefix+spellModes(modes), 0); err != nil {
 		return err
 	}
 	tx.modes = overlay(tx.modes, modes)

@@ -142,7 +142,7 @@ type ConstraintMode struct {
 }
 
 func (co *Coordinator) setConstraints(sql string) error {
-	err := co.broadcastNow(sql, co.requireTaken()...)
+	err := co.broadcastNow(sql, wire.FiresDeferred, co.requireTaken()...)
 	if err == nil {
 		co.Tx.spanning.modes = append(co.Tx.spanning.modes, &ConstraintMode{SQL: sql, SearchPath: co.Config.Parameter(setting.SearchPath)})
 	}

@@ -45,6 +45,8 @@ type Place struct {
 	// Basis is the Route's. Rereads says that its portal may yet take snapshots or lock rows once it has its own snapshot.
 	Basis   owners.Basis
 	Rereads bool
+	// traced is how its code was read, or nil if it runs none.
+	traced *tracing
 }
 
 // OnceOpen is the basis of requests that read on from such a snapshot, which no later step changes.

@@ -39,7 +39,8 @@ type transaction struct {
 	// and no savepoint can bring the transaction back.
 	failed, void bool
 	// coded covers the rows of its statements with volatile code, which a cursor may run later.
-	coded owners.Basis
+	coded   owners.Basis
+	cursors tracedCursors
 	// ending says that the last error came from the commit itself.
 	ending bool
 

@@ -96,16 +96,20 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.has_deferring() RETURNS boolean
 RETURN jsonb_typeof(zoneproof.recent_ddl() -> 'deferring') = 'object';
 
--- A deferred trigger runs after the last check, so no DDL may commit until it has.
-CREATE OR REPLACE FUNCTION zoneproof.fence_deferred(began bigint) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
+-- A deferred trigger runs after the last check, so no DDL may commit until it has. repeat_checks ends its audit.
+CREATE OR REPLACE FUNCTION zoneproof.fence_triggers(began bigint, path name[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    written constant oid[] := zoneproof.written_if_deferring();
 BEGIN
-    PERFORM FROM zoneproof.own_locks WHERE mode = 'RowExclusiveLock' AND zoneproof.recent_ddl() -> 'deferring' ? relation::text;
-    IF FOUND THEN
+    IF written IS NOT NULL THEN
         LOCK zoneproof.ddl IN ROW SHARE MODE NOWAIT;
-        PERFORM zoneproof.require_catalog(began);
+        PERFORM zoneproof.require_catalog(began), zoneproof.audit_triggers(written, path);
     END IF;
     RETURN true;
 EXCEPTION WHEN lock_not_available THEN
     RAISE SQLSTATE 'ZP001' USING MESSAGE = 'the catalog is being changed';
 END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.fence_deferred(began bigint) RETURNS boolean
+RETURN zoneproof.fence_triggers(began, current_schemas(false));

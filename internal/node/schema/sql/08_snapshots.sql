@@ -13,11 +13,9 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.snapshot_may_precede_ddl() RETURNS boolean
 RETURN zoneproof.this_shard() <> 0 AND current_setting('transaction_isolation') <> 'read committed' AND zoneproof.ddl_may_be_unseen();
 
--- A handler drops locks, but not this backend's counters. The snapshot may hide an index, so those come from a constant.
+-- A handler drops locks, but not this backend's counters. The snapshot may hide an index that the record of DDL no longer has.
 CREATE OR REPLACE FUNCTION zoneproof.may_have_scanned(relid oid) RETURNS boolean
-RETURN zoneproof.recent_ddl() -> 'indexes' -> relid::text IS NULL
-    OR EXISTS (SELECT FROM (SELECT relid UNION ALL SELECT jsonb_array_elements_text(zoneproof.recent_ddl() -> 'indexes' -> relid::text)::oid) AS s (scanned)
-        WHERE pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned) > 0);
+RETURN zoneproof.recent_ddl() -> 'indexes' -> relid::text IS NULL OR EXISTS (SELECT FROM zoneproof.reads_of(relid) WHERE reads > 0);
 
 -- Placing a table replaces its guard. The query sees the old one, and pg_describe_object, which ignores the snapshot, does not.
 CREATE OR REPLACE FUNCTION zoneproof.require_placed_before() RETURNS boolean

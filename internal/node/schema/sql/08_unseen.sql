@@ -23,12 +23,19 @@ RETURN 0 < zoneproof.own_pg_stat_get_xact_tuples_inserted('pg_authid'::regclass)
     + zoneproof.own_pg_stat_get_xact_tuples_inserted('pg_class'::regclass)
     + zoneproof.own_pg_stat_get_xact_tuples_updated('pg_class'::regclass);
 
--- Rises with each write of this backend's to what the fingerprint covers. Only the end of a transaction can set it back.
+CREATE OR REPLACE FUNCTION zoneproof.writes_of(catalogs regclass[]) RETURNS bigint STABLE
+RETURN (SELECT sum(zoneproof.own_pg_stat_get_xact_tuples_inserted(c) + zoneproof.own_pg_stat_get_xact_tuples_updated(c) + zoneproof.own_pg_stat_get_xact_tuples_deleted(c))
+    FROM unnest(catalogs) AS c);
+
+-- Rises with each write of this backend's to what roles_digest covers. Only the end of a transaction can set it back.
+CREATE OR REPLACE FUNCTION zoneproof.role_writes() RETURNS bigint STABLE
+RETURN zoneproof.writes_of('{pg_authid,pg_auth_members,pg_db_role_setting,pg_database}');
+
+-- The same for all that the fingerprint covers.
 CREATE OR REPLACE FUNCTION zoneproof.catalog_writes() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT sum(zoneproof.own_pg_stat_get_xact_tuples_inserted(c) + zoneproof.own_pg_stat_get_xact_tuples_updated(c) + zoneproof.own_pg_stat_get_xact_tuples_deleted(c))
-        FROM unnest('{pg_authid,pg_auth_members,pg_db_role_setting,pg_database,pg_shdepend,pg_class}'::regclass[]) AS c);
+    RETURN zoneproof.role_writes() + zoneproof.writes_of('{pg_shdepend,pg_class}');
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.roles_digest() RETURNS bytea
@@ -79,7 +86,7 @@ DECLARE
     counters text[];
 BEGIN
     SELECT array_agg(format('zoneproof.own_pg_stat_get_xact_numscans(%s::oid)', scanned)) INTO counters FROM (
-        SELECT unnest(relid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = relid)) FROM zoneproof.placements
+        SELECT scanned FROM zoneproof.placements, zoneproof.reads_of(relid)
         WHERE key IS NULL AND NOT copied AND zoneproof.this_shard() <> 0 AND zoneproof.has_user_code() LIMIT most + 1) AS s (scanned);
     EXECUTE 'CREATE OR REPLACE FUNCTION zoneproof.may_have_scanned_unsharded() RETURNS boolean RETURN ' || CASE
         WHEN counters IS NULL THEN 'false'
@@ -88,24 +95,18 @@ BEGIN
     END;
 END $$;
 
+-- DDL locks such tables on every shard, so what follows it is audited instead.
 CREATE OR REPLACE FUNCTION zoneproof.refuse_unsharded_scans() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_stat_force_next_flush();
-    PERFORM zoneproof.refuse(
-        format('%s lives on shard 0, but was used on shard %s', name, zoneproof.this_shard()),
-        'Use it in a statement of its own, not from a function or trigger, or shard it by the same key.')
+    PERFORM zoneproof.refuse_read(relid, NULL, 'Use it in a statement of its own, not from a function or trigger, or shard it by the same key.')
     FROM zoneproof.locked WHERE NOT sharded AND NOT copied AND NOT zoneproof.is_author();
     RETURN true;
 END $$;
 
--- The functions below surround dynamic SQL, which a router could not read. Its
--- locks show what it used, unless an exception handler dropped them. This rises even then.
-CREATE OR REPLACE FUNCTION zoneproof.sharded_reads() RETURNS text
-RETURN (SELECT coalesce(sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned)), 0)::text
-    FROM zoneproof.placements,
-        LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
-    WHERE key IS NOT NULL);
+-- The functions below surround dynamic SQL, which a router could not read. Its locks show what it used,
+-- unless an exception handler dropped them. The sample in the setting zoneproof.sharded_reads shows it even then.
 
 -- The memory that PostgreSQL takes for a string, with its chunk's header. One past 8 KiB gets a block of its own.
 CREATE OR REPLACE FUNCTION zoneproof.allocated(string text) RETURNS bigint IMMUTABLE
@@ -142,7 +143,7 @@ END;
 CREATE OR REPLACE FUNCTION zoneproof.excuse_ddl() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true),
+    PERFORM set_config('zoneproof.sharded_reads', zoneproof.sample_reads()::text, true),
         set_config('zoneproof.excused_locks', ARRAY(SELECT relid || mode FROM zoneproof.locked WHERE sharded)::text, true);
 END $$;
 
@@ -152,12 +153,12 @@ DECLARE
     library text;
 BEGIN
     IF coalesce(current_setting('zoneproof.sharded_reads', true), '') = '' THEN
-        PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true);
+        PERFORM set_config('zoneproof.sharded_reads', zoneproof.sample_reads()::text, true);
         -- Whatever else would bring a setting does so before they are weighed.
         PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes,zoneproof.set_constraints,zoneproof.asked_for_lock,zoneproof.ran_ddl}'::text[]) AS name;
         PERFORM set_config(name, current_setting(name, true), true)
         FROM unnest('{zoneproof.unwatched,zoneproof.excused_locks,zoneproof.new_uniques,zoneproof.added_columns,
-            zoneproof.leveled,zoneproof.outdated_draws}'::text[]) AS name;
+            zoneproof.leveled,zoneproof.outdated_draws,zoneproof.audit,zoneproof.traced,zoneproof.traced_ddl}'::text[]) AS name;
         FOR library IN SELECT DISTINCT probin FROM zoneproof.functions JOIN pg_proc USING (oid) WHERE probin IS NOT NULL LOOP
             EXECUTE format('LOAD %L', library);
         END LOOP;
@@ -174,13 +175,13 @@ BEGIN
     WHERE pid = zoneproof.backend_pid() AND relnamespace = 'pg_catalog'::regnamespace AND relkind = 'v' AND (relname = 'pg_stat_activity'
         OR zoneproof.shard_count() > 1 AND starts_with(relname, 'pg_stat') AND relname !~ '^pg_stat(io)?_((user|all)_(tables|indexes)|database)$');
     IF zoneproof.shard_count() > 1 THEN
-        PERFORM zoneproof.refuse(
-            format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),
-            'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
-        FROM zoneproof.locked WHERE sharded AND (relid || mode = ANY (nullif(current_setting('zoneproof.excused_locks', true), '')::text[])) IS NOT true;
-        PERFORM zoneproof.refuse('a statement that names no key ran dynamic SQL that used a sharded table',
-            'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
-        WHERE nullif(current_setting('zoneproof.sharded_reads', true), '') <> zoneproof.sharded_reads();
+        PERFORM zoneproof.refuse_read(relid, reader, 'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.') FROM (
+            SELECT relid, 'a statement that names no key ran dynamic SQL in a transaction that' FROM zoneproof.locked
+            WHERE sharded AND (relid || mode = ANY (nullif(current_setting('zoneproof.excused_locks', true), '')::text[])) IS NOT true
+            UNION ALL
+            SELECT relid, 'a statement that names no key ran dynamic SQL that'
+            FROM nullif(current_setting('zoneproof.sharded_reads', true), '') AS sample, zoneproof.read_since(sample::jsonb) WHERE sample IS NOT NULL AND sharded
+        ) AS used (relid, reader);
     END IF;
 END $$;
 
@@ -194,6 +195,7 @@ CREATE OR REPLACE FUNCTION zoneproof.check_unkeyed() RETURNS void SECURITY DEFIN
 BEGIN ATOMIC
     SELECT zoneproof.weigh_settings();
     SELECT zoneproof.refuse_sharded_use();
+    SELECT zoneproof.distrust_triggers();
 END;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.weigh_settings, zoneproof.excuse_ddl, zoneproof.prepare_for_unkeyed, zoneproof.refuse_sharded_use FROM PUBLIC;

@@ -159,6 +159,9 @@ BEGIN
     IF findings -> 'commands' ?| '{ALTERROLESTMT,ALTERROLESETSTMT,ALTERDATABASESETSTMT}' THEN -- a RESET would find nothing, and leave no trace
         PERFORM zoneproof.refuse('ALTER ROLE and ALTER DATABASE SET in a function or a DO block are not supported', 'Send each as a statement of its own.');
     END IF;
+    IF findings -> 'commands' ? 'REASSIGNOWNEDSTMT' THEN -- inside DDL, the new fingerprint would cover it
+        PERFORM zoneproof.refuse('REASSIGN OWNED in a function or a DO block is not supported', 'Send it as a statement of its own.');
+    END IF;
     PERFORM zoneproof.refuse('pg_db_role_setting in dynamic SQL is not supported', 'Read it in a statement of its own.') FROM zoneproof.dynamic_uses(findings)
     HAVING bool_or(relid = 'pg_db_role_setting'::regclass) AND NOT bool_or(relid = 'zoneproof.stored_settings'::regclass) AND EXISTS (TABLE zoneproof.stored_settings);
     PERFORM zoneproof.refuse('a trigger of the extension tcn, which no listener would hear, is not supported', 'Replace it with one of PL/pgSQL that calls pg_notify.')

@@ -20,7 +20,7 @@ CREATE OR REPLACE FUNCTION zoneproof.repeat_checks() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.close_cursors();
-    PERFORM zoneproof.check_request(NULL);
+    PERFORM zoneproof.end_audit(), zoneproof.check_request(NULL);
     IF zoneproof.may_have_changed_catalogs() THEN
         PERFORM zoneproof.refuse_uncoordinated();
     END IF;
@@ -69,7 +69,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
         SET CONSTRAINTS ALL IMMEDIATE;
-        PERFORM zoneproof.close_cursors();
+        PERFORM zoneproof.end_audit(), zoneproof.close_cursors();
     END IF;
 END $$;
 

@@ -50,6 +50,29 @@ BEGIN
         ARRAY(SELECT relid FROM zoneproof.placements WHERE key IS NOT NULL), ARRAY(TABLE zoneproof.entangled UNION ALL SELECT relid FROM zoneproof.interleaved), bytes);
 END $$;
 
+-- Whether an expression may read a custom setting or a reference table, which code can change before the other shards repeat its DDL.
+CREATE OR REPLACE FUNCTION zoneproof.may_read_state(tree pg_node_tree) RETURNS boolean STABLE
+RETURN EXISTS (SELECT FROM regexp_matches(tree::text, ':(?:op)?funcid ([0-9]+)', 'g') AS called JOIN pg_proc ON oid = called[1]::oid
+    WHERE proname = 'current_setting' OR zoneproof.calls(ARRAY[oid]) IS NOT NULL AND pronamespace <> 'zoneproof'::regnamespace);
+
+-- Whether DDL has since checked or filled a table's rows with such an expression. If all rows get one value, a router compares the shards'.
+CREATE OR REPLACE FUNCTION zoneproof.computed_from_state(relation oid, start bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    filled constant boolean := EXISTS (SELECT FROM zoneproof.rewritten WHERE relid = relation AND zoneproof.written_since(xmin, cmin, start));
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_depend d, LATERAL (
+            SELECT conbin FROM pg_constraint WHERE (tableoid, oid) = (classid, objid) AND convalidated
+            UNION ALL SELECT adbin FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid) AND filled) AS added (tree)
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = relation AND zoneproof.written_since(d.xmin, d.cmin, start) AND zoneproof.may_read_state(tree)
+        UNION ALL
+        SELECT FROM pg_attribute a, zoneproof.members_of(atttypid), LATERAL (
+            SELECT conbin FROM pg_constraint WHERE contypid = member
+            UNION ALL SELECT typdefaultbin FROM pg_type WHERE oid = member) AS of_domain (tree)
+        WHERE filled AND attrelid = relation AND zoneproof.written_since(a.xmin, a.cmin, start) AND zoneproof.may_read_state(tree));
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.end_code_ddl(tag text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -60,6 +83,10 @@ BEGIN
     PERFORM zoneproof.refuse('in a function, or beside rows in a DO block, this DDL is not supported',
         'Send it as a statement of its own. It involves a reference table, a global index, a constraint that spans shards, or a sharded table''s sequence.')
     WHERE zoneproof.shard_count() > 1 AND changed && (piece.entangled_before || ARRAY(TABLE zoneproof.entangled));
+    PERFORM zoneproof.refuse('in a function, or beside rows in a DO block, DDL that runs your function or current_setting on a sharded table''s rows is not supported',
+        'The other shards would run it later, when settings and reference tables may have changed. Send it as a statement of its own.')
+    FROM zoneproof.code_ddl, unnest(sharded_before) AS relation WHERE number = piece.number AND zoneproof.shard_count() > 1
+        AND CASE WHEN relation = ANY (changed) THEN zoneproof.computed_from_state(relation, cmin::text::bigint) END;
     PERFORM zoneproof.refuse_sharded_use() WHERE tag = 'CREATE MATERIALIZED VIEW'; -- which runs a query that the watch doesn't show
     UPDATE zoneproof.code_ddl SET sharded = changed && (sharded_before || ARRAY(SELECT relid FROM zoneproof.placements WHERE key IS NOT NULL)),
         sharded_before = NULL, entangled_before = NULL, bytes_before = NULL

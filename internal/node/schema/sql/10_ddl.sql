@@ -26,7 +26,7 @@ BEGIN
         PERFORM zoneproof.define_constant('catalog_version', raised);
         PERFORM zoneproof.touch_everything() WHERE zoneproof.has_touched_everything(); -- as a migration or a superuser has left it
     END IF;
-    PERFORM zoneproof.unwrap_checks(), zoneproof.allow_doubted_reads(after_ddl => false);
+    PERFORM zoneproof.distrust_triggers(), zoneproof.unwrap_checks(), zoneproof.allow_doubted_reads(after_ddl => false);
     PERFORM zoneproof.lend_settings() WHERE zoneproof.is_storing_settings();
     UPDATE zoneproof.ddl SET permitted = true, named = false, statement = statement + 1;
 END $$;
@@ -39,6 +39,7 @@ DECLARE
     roles_now bytea;
 BEGIN
     PERFORM zoneproof.require_node(secret);
+    PERFORM zoneproof.set_config('zoneproof.traced_ddl', '', true);
     PERFORM zoneproof.recall_settings() WHERE zoneproof.is_storing_settings();
     roles_now := zoneproof.roles_digest();
     SELECT * INTO latest FROM zoneproof.ddl;
@@ -145,6 +146,7 @@ BEGIN
     ELSIF tg_tag = 'CREATE PUBLICATION' THEN
         PERFORM zoneproof.refuse('publications are not supported', 'Nothing outside the shard can subscribe to one.');
     END IF;
+    PERFORM zoneproof.begin_ddl_audit();
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.after_ddl() RETURNS event_trigger
@@ -159,6 +161,7 @@ BEGIN
     ELSIF zoneproof.refreshes_view(tg_tag, callers) THEN
         RETURN;
     ELSIF (CASE WHEN callers = '' OR callers = zoneproof.code_callers() THEN true ELSE zoneproof.note_block_ddl(callers) END) THEN
+        PERFORM zoneproof.end_ddl_audit(tg_tag);
         PERFORM zoneproof.set_config('zoneproof.new_uniques', '', true) WHERE callers <> '';
         PERFORM zoneproof.touch_named(), zoneproof.repair_tables();
         PERFORM zoneproof.report_new_keys() WHERE callers <> '';

@@ -167,7 +167,7 @@ func StepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Kind == plan.DDL {
 		flags |= wire.DDL | wire.Writes
 	}
-	return flags
+	return flags | auditFlags(p)
 }
 
 // CursorPlan is for an Execute message that names a cursor.

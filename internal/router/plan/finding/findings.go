@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
@@ -66,6 +67,16 @@ func (f *Findings) Refuse(err error) { f.Err = cmp.Or(f.Err, err) }
 
 // RefuseIfSharded refuses the statement unless the cluster has one shard.
 func (f *Findings) RefuseIfSharded(err error) { f.Refusal = cmp.Or(f.Refusal, err) }
+
+// Relation returns nil for one that the catalog doesn't list. It refuses a name whose meanings are routed differently.
+// That refusal lapses on a lone shard, where any of them will do.
+func (f *Findings) Relation(v *pg.RangeVar) *catalog.Relation {
+	r, err := f.Names.Relation(v)
+	if f.RefuseIfSharded(err); err != nil {
+		return f.Names.Meanings(v)[0]
+	}
+	return r
+}
 
 // CheckShadows refuses a query of sharded tables if its = or its casts may not be PostgreSQL's.
 func (f *Findings) CheckShadows() {

@@ -108,7 +108,7 @@ func (n Names) Shadow() *catalog.Name {
 	return nil
 }
 
-// Relation returns nil for one that the catalog doesn't list.
+// Relation returns nil for one that the catalog doesn't list, and with an error.
 //
 // PostgreSQL skips the schemas that the role may not use, and the catalog
 // doesn't say which those are. So a name with several meanings is resolved only
@@ -124,7 +124,7 @@ func (n Names) Relation(v *pg.RangeVar) (*catalog.Relation, error) {
 		case (r.Key != "" || r.Reference) && ast.IsSystemRelation(v),
 			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.Reference != found.Reference ||
 				r.ReadsSharded != found.ReadsSharded || r.Definition != found.Definition || r.Stride != found.Stride):
-			return r, sqlerr.Unsupported("a table name that is sharded differently in two schemas of search_path",
+			return nil, sqlerr.Unsupported("a table name that is sharded differently in two schemas of search_path",
 				"Write "+r.Name+" with its schema.")
 		case found == nil:
 			found = r
@@ -254,8 +254,8 @@ func (n Names) NamesSharded(from []*pg.Node, name string) bool {
 			return n.NamesSharded([]*pg.Node{join.GetLarg(), join.GetRarg()}, name)
 		}
 		v := item.GetRangeVar()
-		table, _ := n.Relation(v)
-		return table != nil && table.Key != "" && name == terse.Choose(v.GetAlias() != nil, v.GetAlias().GetAliasname(), v.GetRelname())
+		table, err := n.Relation(v)
+		return err == nil && table != nil && table.Key != "" && name == terse.Choose(v.GetAlias() != nil, v.GetAlias().GetAliasname(), v.GetRelname())
 	})
 }
 

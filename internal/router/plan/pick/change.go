@@ -117,8 +117,7 @@ func (b *picker) lockOf(change *pg.Node) *pg.SelectStmt {
 func (c *Change) findPick(tree proto.Message, stmt ast.ChangeStmt) {
 	b := c.picker
 	if sub, ok := tree.(*pg.SelectStmt); ok && c.picked == nil && b.picksFrom(sub, c.stmt) {
-		target, _ := b.names.Relation(stmt.GetRelation())
-		if table, _ := b.names.Relation(sub.GetFromClause()[0].GetRangeVar()); table == target {
+		if b.relation(sub.GetFromClause()[0].GetRangeVar()) == b.relation(stmt.GetRelation()) {
 			c.picked = sub
 		}
 	}

@@ -77,7 +77,7 @@ func isJoinedColumn(output *pg.Node) bool {
 
 // readsMore reports whether an expression of a change may use more than the row at hand.
 func (b *picker) readsMore(tree *pg.Node, target *pg.RangeVar, joins bool) bool {
-	table, _ := b.names.Relation(target)
+	table := b.relation(target)
 	return ast.Holds(tree, func(m proto.Message) bool {
 		switch m := m.(type) {
 		case *pg.SubLink:

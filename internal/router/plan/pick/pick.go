@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
@@ -116,9 +117,16 @@ func rowOf(table *pg.RangeVar) string {
 	return pgsql.Identifier(cmp.Or(table.GetAlias().GetAliasname(), table.GetRelname()))
 }
 
+// relation returns an empty one for a name that the catalog lacks, or that is refused.
+func (b *picker) relation(name *pg.RangeVar) *catalog.Relation {
+	table, err := b.names.Relation(name)
+	b.err = cmp.Or(b.err, err)
+	return cmp.Or(table, new(catalog.Relation))
+}
+
 // keyOf gives all the rows of an unsharded table one key.
 func (b *picker) keyOf(from *pg.RangeVar) string {
-	table, _ := b.names.Relation(from)
+	table := b.relation(from)
 	return terse.Choose(table.Key == "", "0", rowOf(from)+"."+pgsql.Identifier(table.Key))
 }
 

@@ -1,0 +1,70 @@
+package txn
+
+import (
+	"cmp"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/sql/effect"
+	"zoneproof/internal/wire"
+)
+
+// A portal or a cursor runs its functions as it is read, which may be long after the router has traced them.
+// Once that reading no longer holds, the shard is told to refuse any use of sharded rows.
+
+// tracing is what gave the names in code their meaning. Its catalog is nil until the transaction has run DDL.
+type tracing struct {
+	catalog          *catalog.Catalog
+	searchPath, role string
+}
+
+// tracedCursors is what a transaction knows of the cursors that code may open or read, whose names no router sees.
+type tracedCursors struct {
+	// first is that of the first statement that may have left one which runs code.
+	first *tracing
+	// sharded says that one may use sharded rows, and dynamic that SQL which no router has read may have opened one on shard 0.
+	sharded, dynamic bool
+	// misread says that one's function was traced under another path than the session's.
+	misread bool
+}
+
+func (s *State) tracing() tracing {
+	return tracing{s.Tx.catalog, s.Config.Parameter(setting.SearchPath), s.Role().Name}
+}
+
+func (s *State) isOutdated(traced *tracing) bool { return traced != nil && *traced != s.tracing() }
+
+// Trace takes each statement, and completes what its place says of its code.
+func (s *State) Trace(p *plan.Plan, at *Place) {
+	foreseen, cursors := p.Foresight(), &s.Tx.cursors
+	if foreseen.RunsCode {
+		at.traced = new(s.tracing())
+	}
+	if s.Tx.ddl && at.takesSnapshot() {
+		at.Flags |= wire.FollowsDDL
+	}
+	if foreseen.OpensCursor && cursors.sharded { // it may read another's too
+		at.Flags &^= wire.NoShardedRows
+	}
+	if foreseen.OpensCursor || p.Kind == plan.Declare {
+		cursors.first, cursors.sharded = cmp.Or(cursors.first, at.traced), cursors.sharded || !foreseen.NoShardedRows && !p.Has(effect.Dynamic)
+	}
+	cursors.dynamic, cursors.misread = cursors.dynamic || p.Has(effect.Dynamic), cursors.misread || foreseen.OtherNames
+}
+
+// AuditFetch is for a statement that reads a cursor which the router can't name. If it is a FETCH, code has opened that.
+func (s *State) AuditFetch(p *plan.Plan, at *Place) {
+	cursors := &s.Tx.cursors
+	if cursors.dynamic && at.Only() == 0 || cursors.misread || s.isOutdated(cursors.first) || p.Kind == plan.Fetch && !cursors.sharded {
+		at.Flags |= wire.NoShardedRows
+	}
+}
+
+// AuditPortal returns the flags of the audit under which a portal or a declared cursor is read now.
+func (s *State) AuditPortal(at *Place) wire.StepFlags {
+	if s.isOutdated(at.traced) {
+		return wire.NoShardedRows
+	}
+	return at.Flags & (wire.NoShardedRows | wire.FollowsDDL)
+}
