@@ -17,9 +17,12 @@ import (
 // epoch left no record here. PostgreSQL finds the newest timeline by counting
 // up to the first missing file, and a walreceiver asks its primary for every
 // number in turn. They need no sync: each Start makes them again.
+//
+// The lowest comes last, so that PostgreSQL finds all or none. One that starts
+// with an empty history as the newest would wait for that timeline for ever.
 func (d Dir) FillHistories(first, end wal.Epoch) error {
-	for epoch := first; epoch < end; epoch++ {
-		if name := filepath.Join(d.walName(), wal.HistoryName(epoch)); !d.ws.Exists(name) {
+	for above := end; above > first; above-- {
+		if name := filepath.Join(d.walName(), wal.HistoryName(above-1)); !d.ws.Exists(name) {
 			if err := d.ws.WriteFile(name, ""); err != nil {
 				return err
 			}
@@ -48,11 +51,14 @@ func (d Dir) Announce(epoch wal.Epoch, fork wal.Position, written func()) error 
 		fmt.Fprintf(&text, "%d\t%s\tno recovery target specified\n", end.Epoch, end.LSN)
 	}
 	const draft = workspace.RunDir + "/history"
-	if err := errors.Join(d.FillHistories(fork.Epoch+1, epoch), d.ws.WriteFile(draft, text.String())); err != nil {
+	if err := d.ws.WriteFile(draft, text.String()); err != nil {
 		return err
 	}
 	name := d.ws.Path(d.walName(), wal.HistoryName(epoch))
 	if err := os.Rename(d.ws.Path(draft), name); err != nil {
+		return err
+	}
+	if err := d.FillHistories(fork.Epoch+1, epoch); err != nil {
 		return err
 	}
 	written()
