@@ -223,8 +223,8 @@ func (u *upgrade) makeIndexAndCopies() {
 	u.query("SELECT zoneproof.global_index('claims', 'owner')")
 	u.query("ALTER TABLE claims ADD payer int")
 	u.query("SELECT zoneproof.global_index('claims', 'payer', async => true)")
-	u.query("CREATE TABLE halls (id int PRIMARY KEY)")
-	u.query("SELECT zoneproof.reference_table('halls')")
+	u.query("CREATE TABLE foyers (id int PRIMARY KEY)")
+	u.query("SELECT zoneproof.reference_table('foyers')")
 }
 
 // requirePayersFound gives each payer one row, so that only the asynchronous index or the token can lead to it.
@@ -245,9 +245,9 @@ func (u *upgrade) writeNewIndexAndCopies() {
 		u.connect(router)
 		u.query("INSERT INTO claims SELECT k, 7 FROM generate_series(1, 10) k")
 		u.requirePayersFound(router)
-		u.query("INSERT INTO halls VALUES ($1)", router)
+		u.query("INSERT INTO foyers VALUES ($1)", router)
 		require.Len(u.t, u.query("SELECT k FROM claims WHERE owner = 7"), 10*(router+1))
-		require.Len(u.t, u.query("SELECT id FROM halls, zoneproof.shards()"), shards*(router+1))
+		require.Len(u.t, u.query("SELECT id FROM foyers, zoneproof.shards()"), shards*(router+1))
 	}
 }
 
