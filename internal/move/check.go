@@ -116,7 +116,11 @@ func (c *checker) judge(ctx context.Context, st *statement) (refusal, err error)
 			return c.try(ctx, path.Local(), path.Pin(st.sql), emptyPath.Local())
 		}
 	}
-	return c.try(ctx, st.sql)
+	sql, err := c.unguarded(ctx, st, st.sql)
+	if err != nil {
+		return nil, err
+	}
+	return c.try(ctx, sql)
 }
 
 // requireRoomForRows finds the foreign keys that were taken only because their tables are empty.

@@ -128,9 +128,9 @@ func (w *dumper) begin(ctx context.Context) error {
 	w.start.Reset()
 	w.defined.Reset()
 	err = w.writeTo(ctx, &w.head, w.listBodies, w.listTables, w.listConstants, w.listSequences, w.listOwners,
-		w.createRoles, w.section("pre-data"), w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
+		w.createRoles, w.section("pre-data"), w.withholdRoutines, w.setComputing, w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
-		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver, w.limitRoles, w.storeSettings)
+		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver, w.storeSettings)
 	}
 	if err == nil {
 		err = w.writeTo(ctx, &w.start, w.nameCollation, w.nameCurrency)

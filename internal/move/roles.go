@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // Whoever loads a dump takes the place of the database's owner, and need not be a
@@ -28,6 +29,7 @@ const usersRoles = `
 const rolesSQL = usersRoles + `
 	SELECT concat_ws(' ', 'CREATE ROLE', quote_ident(rolname), CASE WHEN rolcanlogin THEN 'LOGIN' END,
 			CASE WHEN rolcreaterole THEN 'CREATEROLE' END, CASE WHEN NOT rolinherit THEN 'NOINHERIT' END,
+			'CONNECTION LIMIT ' || nullif(rolconnlimit, -1), 'VALID UNTIL ' || quote_literal(nullif(rolvaliduntil, 'infinity')),
 			'PASSWORD ' || quote_literal(zoneproof.verifier(oid)))
 		|| coalesce(format('; COMMENT ON ROLE %I IS ', rolname) || quote_literal(shobj_description(oid, 'pg_authid')), '')
 	FROM roles ORDER BY rolname`
@@ -55,9 +57,45 @@ func (w *dumper) createRoles(ctx context.Context) error {
 	return nil
 }
 
+const guardsBeginning, guardsEnd = "BEGIN ", "; EXCEPTION WHEN duplicate_object THEN NULL; END"
+
 // UnlessThere takes SQL that makes a role, and gives a statement that does nothing if the role exists.
 func UnlessThere(create string) string {
-	return "DO " + pgsql.Literal("BEGIN "+create+"; EXCEPTION WHEN duplicate_object THEN NULL; END") + ";"
+	return "DO " + pgsql.Literal(guardsBeginning+create+guardsEnd) + ";"
+}
+
+// unguarded undoes UnlessThere, since a cluster takes a role's limits only outside a block. It gives nothing if the role exists, and any other statement as it is.
+func (c *client) unguarded(ctx context.Context, st *statement, sql string) (string, error) {
+	args := st.tree.GetDoStmt().GetArgs()
+	if len(args) != 1 || len(st.others) > 0 {
+		return sql, nil
+	}
+	body, begins := strings.CutPrefix(args[0].GetDefElem().GetArg().GetString_().GetSval(), guardsBeginning)
+	body, ends := strings.CutSuffix(body, guardsEnd)
+	var inner statement
+	if !begins || !ends || !inner.parse(body+";") || inner.tree.GetCreateRoleStmt() == nil {
+		return sql, nil
+	}
+	there, err := c.rows(ctx, "SELECT FROM pg_catalog.pg_roles WHERE rolname = "+pgsql.Literal(inner.tree.GetCreateRoleStmt().GetRole()))
+	return terse.Choose(len(there) == 0, body, ""), err
+}
+
+// withheldSQL lists the routines that lend their owner's rights, and that not everybody may call. An aggregate lends the right to call its steps.
+const withheldSQL = `SELECT format('REVOKE ALL ON ROUTINE %s FROM PUBLIC;', oid::regprocedure) FROM pg_proc p
+	WHERE oid >= 16384 AND (prosecdef OR prokind = 'a') AND NOT has_function_privilege('public', oid, 'EXECUTE')
+		AND pronamespace::regnamespace::text NOT IN ('zoneproof', 'zoneproof_load')
+		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e') ORDER BY 1`
+
+// withholdRoutines comes before the rows. The dump's roles can log in by then, and a load may stop there.
+func (w *dumper) withholdRoutines(ctx context.Context) error {
+	if w.NoRoles {
+		return nil
+	}
+	statements, err := w.rows(ctx, withheldSQL)
+	for _, sql := range statements {
+		w.write(sql[0])
+	}
+	return err
 }
 
 // handover has the statements of pg_dump that wait for the end of the dump.
@@ -72,6 +110,8 @@ type handover struct {
 
 	// grants are those on the objects in schemas, and lastGrants those on schemas and by default.
 	objects, grants, schemas, lastGrants []string
+	// refreshes fill the materialized views, each of which must have its owner and its rights by then.
+	refreshes []string
 }
 
 // isBuiltIn is true of what a shard revokes by itself.
@@ -91,6 +131,9 @@ func (h *handover) take(st *statement) (now string) {
 		}
 		return ""
 	case st.isBuiltIn():
+		return ""
+	case st.tree.GetRefreshMatViewStmt() != nil:
+		h.refreshes = append(h.refreshes, sql)
 		return ""
 	case st.tree.GetGrantStmt().GetObjtype() == pg.ObjectType_OBJECT_SCHEMA:
 		h.lastGrants = append(h.lastGrants, h.inGrantorsName(st, sql))
@@ -149,6 +192,7 @@ func borrow(roles []string) string {
 // to be able to use the schemas and create in them. Both hold only meanwhile.
 func (w *dumper) handOver(ctx context.Context) error {
 	if w.NoRoles {
+		w.refresh()
 		return nil
 	}
 	schemas, err := w.rows(ctx, schemasSQL)
@@ -177,7 +221,16 @@ func (w *dumper) handOver(ctx context.Context) error {
 		forOthers("REVOKE ALL ON SCHEMA " + schemas[0][0] + " FROM " + others + ";")
 	}
 	w.write(slices.Concat(h.schemas, h.lastGrants, rights)...)
+	w.refresh()
 	forOthers("REVOKE " + others + " FROM CURRENT_USER;")
 	w.write(ownersRights...)
 	return err
+}
+
+// refresh lets row security hide from each view what it hides from that view's owner.
+func (w *dumper) refresh() {
+	if len(w.handover.refreshes) > 0 {
+		w.write("SET row_security = on;")
+		w.write(w.handover.refreshes...)
+	}
 }

@@ -24,12 +24,12 @@ var tablesSQL = `
 			SELECT relid FROM (SELECT indrelid, concat(indexprs, indpred) FROM pg_index UNION ALL SELECT stxrelid, stxexprs::text FROM pg_statistic_ext) AS planned (relid, tree)
 			WHERE tree ~ '[{](COERCE|JSON)' OR EXISTS (
 				SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 16384 OR provolatile <> 'i')),
-		relrowsecurity
-	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		relrowsecurity, kept.condition, kept.relid IS NOT NULL AND NOT has_table_privilege(c.oid, 'UPDATE, DELETE, TRUNCATE')
+	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN ` + ExtensionsTables + ` ON kept.relid = c.oid
 	LEFT JOIN jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.key != null || @.reference == true)')) AS placed
 		ON (placed ->> 'schema', placed ->> 'name') = (nspname, relname)
 	WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND nspname NOT IN ('zoneproof', 'zoneproof_load')
-		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+		AND (NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e') OR kept.relid IS NOT NULL)
 	ORDER BY 1`
 
 // namesIndexesSQL gives a row if a table may hold a regclass, at any depth.
@@ -47,6 +47,10 @@ type table struct {
 	whole string
 	// measured has those of them that are no OID, which a router gives to no other query.
 	measured string
+	// condition is empty, or the WHERE by which an extension tells its users' rows from its own.
+	condition string
+	// isWithheld says that it is an extension's, and that this role can't lock it.
+	isWithheld bool
 	// entrance is that of entranceSQL.
 	entrance string
 	// A partitioned table holds no rows, and a child is placed as its parent is.
@@ -86,8 +90,13 @@ func (w *dumper) listTables(ctx context.Context) error {
 			}
 		}
 		t := table{
-			name: row[0], key: row[1], holdsRows: row[2] == "t", isChild: row[3] == "t", isReference: row[4] == "true", entrance: row[5],
+			name: row[0], key: row[1], holdsRows: row[2] == "t", isChild: row[3] == "t", isReference: row[4] == "true", entrance: row[5], condition: row[9], isWithheld: row[10] == "t",
 			columns: strings.Join(names, ", "), whole: strings.Join(whole, ", "), measured: strings.Join(measured, ", "), hasOthersCode: row[7] == "t", hasPolicies: row[8] == "t",
+		}
+		if idle, err := w.isIdle(ctx, t); err != nil {
+			return err
+		} else if idle {
+			continue
 		}
 		if t.queried, err = w.mustQuery(ctx, t); err != nil {
 			return err
@@ -119,7 +128,9 @@ func (w *dumper) mustQuery(ctx context.Context, t table) (bool, error) {
 	return len(large) == 0, err
 }
 
-func (t table) query() string { return "(SELECT " + t.whole + " FROM ONLY " + t.name + ")" }
+func (t table) query() string {
+	return "(SELECT " + t.whole + " FROM ONLY " + t.name + " " + t.condition + ")"
+}
 
 func (t table) columnList() string {
 	if t.columns == "" {
@@ -136,7 +147,7 @@ func (w *dumper) copyRows(ctx context.Context) error {
 		fmt.Fprintf(w.out, "COPY %s FROM stdin;\n", cmp.Or(t.entrance, t.name)+t.columnList())
 		rows := t.name + t.columnList()
 		// Routers before 0.3.1 give a query no OID, and from a snapshot only those queries that go to every shard.
-		if t.queried && (w.upgraded || t.measured == t.whole && (w.end == endLocks || t.key != "")) {
+		if t.condition != "" || t.queried && (w.upgraded || t.measured == t.whole && (w.end == endLocks || t.key != "")) {
 			rows = t.query()
 		} else if t.whole != t.columns {
 			fmt.Fprintf(w.Progress, "%s: its XML documents lose their declarations, as with pg_dump\n", t.name)

@@ -62,7 +62,7 @@ func (w *dumper) requireSameFiles(ctx context.Context) error {
 // lockTables learns the writers' order. A writer that holds the next table may be waiting for one that
 // the dump has, so the dump lets go of all, and takes that table first in its next round.
 func (w *dumper) lockTables(ctx context.Context) (locked bool, _ error) {
-	order := slices.DeleteFunc(slices.Clone(w.tables), func(t table) bool { return !t.holdsRows })
+	order := slices.DeleteFunc(slices.Clone(w.tables), func(t table) bool { return !t.holdsRows || t.isWithheld })
 	for range lockRounds {
 		i, err := w.lockInOrder(ctx, order)
 		if code := pgsql.State(err); code != lockNotAvailable && code != deadlockDetected {

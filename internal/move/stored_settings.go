@@ -3,6 +3,7 @@ package move
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"zoneproof/internal/pgsql"
@@ -17,11 +18,6 @@ const storedSettingsSQL = `
 	FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) WITH ORDINALITY AS listed (given, place), pg_database d
 	WHERE datname = current_database() AND setdatabase IN (0, d.oid) AND rolsuper IS NOT true ORDER BY rolname, setdatabase, place`
 
-// limitsSQL leaves out the owner, whose place the loader takes.
-const limitsSQL = usersRoles + `
-	SELECT format('ALTER ROLE %I CONNECTION LIMIT %s%s;', rolname, rolconnlimit, ' VALID UNTIL ' || quote_literal(rolvaliduntil))
-	FROM roles WHERE rolconnlimit <> -1 OR rolvaliduntil <> 'infinity' ORDER BY rolname`
-
 // nameCurrency comes first, since money is read as it was written only in the same locale. The stored settings come after the rows.
 func (w *dumper) nameCurrency(ctx context.Context) error {
 	rows, err := w.rows(ctx, "SELECT format('SET lc_monetary = %L;', locale) FROM current_setting('lc_monetary') AS locale WHERE locale <> 'C'")
@@ -31,14 +27,18 @@ func (w *dumper) nameCurrency(ctx context.Context) error {
 	return err
 }
 
-// limitRoles comes after the rows, for which a load may log in as those roles.
-func (w *dumper) limitRoles(ctx context.Context) error {
-	if w.NoRoles {
-		return nil
-	}
-	statements, err := w.rows(ctx, limitsSQL)
-	for _, sql := range statements {
-		w.write(sql[0])
+// computing are the settings by which a check, an index or a materialized view computes, and which change the reading of no value that a dump has.
+var computing = strings.Fields("timezone timezone_abbreviations datestyle intervalstyle lc_numeric lc_time extra_float_digits bytea_output xmlbinary default_text_search_config")
+
+// setComputing gives the script those that the owner's sessions begin with. It follows the definitions, since a value may name one.
+func (w *dumper) setComputing(ctx context.Context) error {
+	rows, err := w.rows(ctx, storedSettingsSQL)
+	for _, forOwner := range []bool{false, true} {
+		for _, row := range rows {
+			if name := strings.ToLower(row[3]); slices.Contains(computing, name) && terse.Choose(forOwner, row[1] == "t", row[0] == "") {
+				w.write("SET " + name + " = " + pgsql.Literal(row[4]) + ";")
+			}
+		}
 	}
 	return err
 }

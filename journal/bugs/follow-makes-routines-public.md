@@ -9,3 +9,8 @@
 **What remains.** A dump made with `--no-privileges` doesn't say what was revoked, so `load` of one can't do this. The manual says what to check.
 
 **Test.** `TestNoRoutineGainsCallersOrLendsThemMore`.
+
+## Aggregates, in 0.4.0
+
+**Found by** an independent tester of the operator's tools. A withheld aggregate was open to everybody after a move, and through its `SECURITY DEFINER` step a role with no grants read a salary.
+PostgreSQL checks a step against the aggregate's owner, so the aggregate's own privilege is the only guard. The list of guarded routines had left aggregates out. It now has them, and so has the same test.

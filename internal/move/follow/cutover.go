@@ -200,5 +200,10 @@ func (c *cutOver) shutSource(ctx context.Context) (pglogrepl.LSN, error) {
 	} else if stamp != c.stamp {
 		return 0, errLateDDL
 	}
+	if kept, err := c.source.extensionsRows(ctx); err != nil {
+		return 0, err
+	} else if len(kept) > 0 {
+		return 0, errors.New(kept[0])
+	}
 	return c.source.mark(ctx)
 }

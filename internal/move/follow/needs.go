@@ -123,6 +123,10 @@ func (s source) fitTables(ctx context.Context, known ...string) ([]*table, error
 	if err != nil {
 		return nil, err
 	}
+	kept, err := s.extensionsRows(ctx)
+	if err != nil {
+		return nil, err
+	}
 	tables, err := s.tables(ctx)
 	if err != nil {
 		return nil, err
@@ -134,8 +138,21 @@ func (s source) fitTables(ctx context.Context, known ...string) ([]*table, error
 			}
 		}
 	}
-	if lacks = slices.Concat(known, lacks); len(lacks) > 0 {
+	if lacks = slices.Concat(known, lacks, kept); len(lacks) > 0 {
 		return nil, errors.New("the source can't be followed as it is:\n  " + strings.Join(lacks, "\n  "))
 	}
 	return tables, nil
+}
+
+// keptRowsSQL gives a query for each table in which an extension keeps its users' rows. That gives a complaint if there is one.
+const keptRowsSQL = `SELECT format('SELECT %L FROM ONLY %s %s LIMIT 1;',
+	format('An extension keeps rows in %s, and a move carries none of those. Empty it, or load a dump.', relid::regclass), relid::regclass, condition)
+	FROM ` + move.ExtensionsTables + ` JOIN pg_class c ON c.oid = relid WHERE relkind = 'r' ORDER BY 1`
+
+func (s source) extensionsRows(ctx context.Context) (complaints []string, _ error) {
+	queries, err := s.texts(ctx, keptRowsSQL)
+	if len(queries) == 0 {
+		return nil, err
+	}
+	return s.texts(ctx, strings.Join(queries, ""))
 }

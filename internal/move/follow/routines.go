@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // A move carries no owner and no grant. For most objects that only takes rights away. But anybody
@@ -18,7 +21,7 @@ const revocation, fromAll = "REVOKE ALL ON ROUTINE ", " FROM PUBLIC;"
 // guardedRoutinesSQL lists those that not everybody may call, and those whose definer lacks the rights of some table's owner.
 const guardedRoutinesSQL = `
 	SELECT proname, oid::regprocedure::text COLLATE "C" FROM pg_proc p
-	WHERE pronamespace IN ` + schemas + ` AND prokind <> 'a'
+	WHERE pronamespace IN ` + schemas + `
 		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))
 		AND (NOT has_function_privilege('public', oid, 'EXECUTE') OR prosecdef AND (
 			pronamespace::regnamespace::text = 'public' AND NOT has_schema_privilege('public', pronamespace, 'USAGE')
@@ -59,7 +62,7 @@ func (s source) withRevocations(ctx context.Context, definitions []move.Definiti
 		byName[string(row[0])] = append(byName[string(row[0])], move.Definition{SQL: revocation + string(row[1]) + fromAll})
 	}
 	for _, d := range slices.Backward(definitions) {
-		if parts := d.Tree.GetCreateFunctionStmt().GetFuncname(); len(parts) > 0 {
+		if parts := slices.Concat(d.Tree.GetCreateFunctionStmt().GetFuncname(), aggregateMade(d)); len(parts) > 0 {
 			name := parts[len(parts)-1].GetString_().GetSval()
 			all = append(all, byName[name]...)
 			delete(byName, name)
@@ -72,4 +75,9 @@ func (s source) withRevocations(ctx context.Context, definitions []move.Definiti
 		delete(byName, string(row[0]))
 	}
 	return all, pgsql.WithHint(result.Err)
+}
+
+func aggregateMade(d move.Definition) []*pg.Node {
+	made := d.Tree.GetDefineStmt()
+	return terse.Choose(made.GetKind() == pg.ObjectType_OBJECT_AGGREGATE, made.GetDefnames(), nil)
 }

@@ -19,7 +19,8 @@ func TestNoRoutineGainsCallersOrLendsThemMore(t *testing.T) {
 		CREATE FUNCTION late() RETURNS int RETURN (SELECT pay FROM wages GROUP BY id);
 		CREATE PROCEDURE "Raise"(by int, OUT done bool) LANGUAGE sql SECURITY DEFINER AS 'UPDATE wages SET pay = pay + by RETURNING true';
 		CREATE FUNCTION clerks() RETURNS name SECURITY DEFINER RETURN current_user;
-		ALTER FUNCTION clerks OWNER TO clerk; REVOKE ALL ON ROUTINE total(wages), late, "Raise" FROM PUBLIC`)
+		CREATE AGGREGATE payroll(int) (sfunc = int4pl, stype = int); CREATE AGGREGATE heads(*) (sfunc = int8inc, stype = bigint, initcond = 0);
+		ALTER FUNCTION clerks OWNER TO clerk; REVOKE ALL ON ROUTINE payroll, heads, total(wages), late, "Raise" FROM PUBLIC`)
 	url := devtest.Start(t, dev.Options{Routers: 1}).Steady().URL(0)
 	f := newFollow(t, source, url)
 
