@@ -20,7 +20,7 @@ A router looks for clients that have left every 100 ms, and abandons their strea
 | Node | One look at those parts' locks | The same | **Only the look's** | Skipped at its turn | Constant |
 | Node | A group of reads | 4,096 in each lane | **Only the group's, of 0.5 s and 1 s** | **Still runs** | A copy of the lane for each 64 |
 | Node | [A backend](../bugs/scheduler-costs-the-square-of-its-waiters.md) | 32,768, and 256 MiB | 9 s | Dropped | Logarithmic. A lock's timeout scans its key's waiters |
-| Node | A turn at a row | The backends | 0.5 s with no progress | Released | A scan of the backends |
+| Node | [A turn at a row](../bugs/hot-row-under-other-keys.md) | Half of the backends | 0.5 s with no progress | Released | A scan of the backends |
 | Node | [A place to prepare](../bugs/refused-prepares-choke-the-rest.md) | The backends | 3 s | Dropped | Constant |
 | Node | [One of its six own connections](../bugs/refused-prepares-choke-the-rest.md) | 65,536 calls on each link | 10 s | **Still runs** | Constant |
 | Node | A convoy of index calls | The same | That of its one statement | **Still runs, in the same statement** | Constant |

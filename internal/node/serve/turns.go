@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"zoneproof/internal/owners"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -19,12 +21,19 @@ func (st *stream) runInTurn(j *job) {
 	case st.place == nil:
 	case id != 0 && id != st.turn && st.mayWait():
 		st.turn = id // it holds those rows from now on
-		st.timed(&st.server.meters.turn, func() { st.place.Run(id, st.wake) })
+		st.timed(&st.server.meters.turn, func() {
+			if st.place.Run(id, st.wake) != nil {
+				j.refuse(terse.Choose(j.first, wire.Overloaded, wire.Aborted), "the row is overloaded, and its queue is filling the shard's backends")
+			}
+		})
 	case !j.first:
-		st.place.Run(0, nil)
+		_ = st.place.Run(0, nil) // only a row refuses
 	}
 	if j.commits.Run(j.Request, work{j}, j.runTimed); j.first && st.place != nil && j.timedOut() {
 		st.place.TimedOut()
+	}
+	if j.End == wire.Prepare && j.ended && st.place != nil {
+		st.place.NotePrepared()
 	}
 }
 
@@ -40,6 +49,9 @@ func turnOf(j *job) uint64 {
 	for i := range j.Steps {
 		_, _ = id.WriteString(j.Steps[i].SQL) // neither ever fails
 		_, _ = id.Write(j.Steps[i].Values)
+	}
+	if named := j.Routing.Hashes; j.Routing.Use&owners.Named != 0 && named.First == named.Last { // which need not be its transaction's first key
+		return id.Sum64() ^ named.First
 	}
 	return id.Sum64() ^ j.open.Key
 }

@@ -57,11 +57,12 @@ func (d *Door) Enter(ticket Ticket, interrupt <-chan struct{}) (*Place, error) {
 
 // Run comes before a request goes to PostgreSQL. Row is the same for requests that want
 // the same rows, or zero. It waits for the request's turn there, or until interrupt yields.
-func (p *Place) Run(row uint64, interrupt <-chan struct{}) {
+// It fails with ErrOverloaded if too many are waiting there.
+func (p *Place) Run(row uint64, interrupt <-chan struct{}) error {
 	now := p.door.lock()
 	p.decided = false
 	p.door.core.run(now, &p.stream, row)
-	_ = p.await(interrupt) // a turn is never refused
+	return p.await(interrupt)
 }
 
 // Rest says that the stream now waits for its client.
@@ -75,6 +76,13 @@ func (p *Place) NoteTimeout() {
 	p.door.lock()
 	defer p.door.unlock()
 	p.Timed = true
+}
+
+// NotePrepared says that the stream's locks will outlast it.
+func (p *Place) NotePrepared() {
+	p.door.lock()
+	defer p.door.unlock()
+	p.prepared = true
 }
 
 // TimedOut says that the stream's first request has failed for its lock_timeout.

@@ -92,7 +92,7 @@ func TestTheLimitHoldsAmongGoroutines(t *testing.T) {
 				assert.LessOrEqual(t, inside.Add(1), int32(backends))
 				place.Rest()
 				time.Sleep(rand.N(100 * time.Microsecond))
-				place.Run(ticket.Key, nil)
+				_ = place.Run(ticket.Key, nil) // it holds its backend either way
 				inside.Add(-1)
 				place.Leave()
 			}

@@ -23,10 +23,12 @@ type stream struct {
 	// row is the one that it wants now, and holding the first that it got.
 	row     *row
 	holding [knownRows]*row
+	// prepared says that its rows stay locked after it has left.
+	prepared bool
 	// admitted is the dispatch that gave it a backend.
 	admitted uint64
-	// started is when its last request went to PostgreSQL.
-	started time.Time
+	// started is when its last request went to PostgreSQL, and asked when that began to wait for its row.
+	started, asked time.Time
 	// inFlow orders it by age while it is queued. alarm is its deadline then, and later
 	// the time at which it turns slow.
 	inFlow, alarm entry[*stream]
@@ -85,6 +87,7 @@ type flow struct {
 	stuck  bool
 	// contested is when one of its streams last had to wait for its turn at a row.
 	contested time.Time
+	siege     siege
 }
 
 // noteEnd takes the end of a stream's request.

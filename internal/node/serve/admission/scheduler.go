@@ -77,7 +77,8 @@ func (s *scheduler) arrive(now time.Time, st *stream) {
 		f.moved, f.pace = now, 0
 	}
 	hopeless := time.Duration(len(f.waiters))*f.pace > st.Patience
-	st.flow, st.inFlow.value, st.alarm.value = f, st, st
+	hopeless = hopeless || st.Joins && st.Kind.keyed() && s.refuses(now, &f.siege, len(f.waiters))
+	st.flow, st.inFlow.value, st.alarm.value, st.asked = f, st, st, now
 	f.class.role.streams++
 	f.waiters.set(&st.inFlow, s.retries.birth(now, st))
 	s.move(st, queued, now.Add(st.Patience))
@@ -114,7 +115,7 @@ func (s *scheduler) leave(now time.Time, st *stream) {
 // been queued behind it for all that time, for want of backends for its key, have used up theirs too.
 func (s *scheduler) timedOut(st *stream) {
 	f := st.flow
-	if !f.stuck || f.class.kind == Unkeyed || f.class.kind == FanOut {
+	if !f.stuck || !f.class.kind.keyed() {
 		return
 	}
 	for _, e := range slices.Clone(f.waiters) { // an age may include an earlier try, so it doesn't count

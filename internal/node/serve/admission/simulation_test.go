@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"math/rand/v2"
 	"slices"
@@ -52,6 +53,9 @@ type load struct {
 	lock   string
 	shared bool
 	cost   time.Duration
+	// row is the lock's, if its key doesn't tell. prepared is how long the lock outlasts the stream.
+	row      uint64
+	prepared time.Duration
 
 	waits   []time.Duration // for a backend
 	done    int
@@ -221,24 +225,37 @@ func (w *world) execute(l *load, st *stream, statement int) {
 
 func (w *world) answer(l *load, st *stream, statement int) {
 	if statement >= l.statements {
-		if l.lock != "" && !l.shared {
+		if st.prepared = l.prepared > 0; st.prepared {
+			w.after(l.prepared, func() { w.freeLock(l.lock) })
+		} else if l.lock != "" && !l.shared {
 			w.freeLock(l.lock)
 		}
 		l.done++
-		w.idle[st.Role]++
-		delete(w.streams, st)
-		w.leave(w.now, st)
+		w.end(st)
 		return
 	}
 	w.rest(w.now, st)
 	w.after(l.trip, func() {
-		st.decide = func(error) { w.after(0, func() { w.execute(l, st, statement+1) }) }
+		st.decide = func(err error) {
+			if err != nil {
+				l.refused++
+				w.after(0, func() { w.end(st) })
+			} else {
+				w.after(0, func() { w.execute(l, st, statement+1) })
+			}
+		}
 		var row uint64
 		if l.locksAt(statement + 1) {
-			row = 1 + st.Key
+			row = cmp.Or(l.row, 1+st.Key)
 		}
 		w.run(w.now, st, row)
 	})
+}
+
+func (w *world) end(st *stream) {
+	w.idle[st.Role]++
+	delete(w.streams, st)
+	w.leave(w.now, st)
 }
 
 func (l *load) longestWait() time.Duration { return slices.Max(l.waits) }

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// The ways in which Enter fails, besides an error of the Supply.
+// The ways in which Enter and Run fail, besides an error of the Supply.
 var (
 	ErrOverloaded  = errors.New("no backend came free in time")
 	ErrHeld        = errors.New("new transactions are being held")
@@ -35,6 +35,8 @@ const (
 	// FanOut is part of a statement that goes to several shards.
 	FanOut
 )
+
+func (k Kind) keyed() bool { return k != Unkeyed && k != FanOut }
 
 // Supply finds backends for one stream.
 type Supply interface {

@@ -13,7 +13,7 @@ import (
 // row. If none gets it for slowAfter, all go: the holder may be among those that
 // wait here, and only PostgreSQL can see a deadlock or apply a timeout.
 //
-// While the last to get it is still open, that explains the wait, and the rest keep their
+// While the last to get it is still open or prepared, that explains the wait, and the rest keep their
 // order for explainedFor. Once a crowd is in PostgreSQL, each turn takes over slowAfter.
 type row struct {
 	id uint64
@@ -21,7 +21,10 @@ type row struct {
 	running, began int
 	waiting        []*stream
 	holder         *stream
-	moved          time.Time
+	// prepared says that the last holder has left with its lock.
+	prepared bool
+	moved    time.Time
+	siege    siege
 }
 
 const (
@@ -43,7 +46,19 @@ func (s *scheduler) run(now time.Time, st *stream, id uint64) {
 		r = &row{id: id}
 		s.rows[id] = r
 	}
-	if st.row, r.waiting = r, append(r.waiting, st); r.began < rowWidth {
+	if s.refuses(now, &r.siege, r.running+len(r.waiting)) && st.state == resting && !st.Timed {
+		st.decide(ErrOverloaded)
+		return
+	}
+	// One that joins has queued for this row already, and would otherwise do so twice.
+	place := len(r.waiting)
+	if st.state == resting || !st.Joins {
+		st.asked = now
+	}
+	for place > 0 && r.waiting[place-1].asked.After(st.asked) {
+		place--
+	}
+	if st.row, r.waiting = r, slices.Insert(r.waiting, place, st); r.began < rowWidth {
 		s.startGroup(now, r, 1)
 		return
 	}
@@ -68,7 +83,7 @@ func (s *scheduler) leaveRow(now time.Time, st *stream) {
 	if r == nil {
 		return
 	}
-	st.row, r.holder, r.moved = nil, nil, now
+	st.row, r.holder, r.prepared, r.moved = nil, nil, false, now
 	if i := slices.Index(st.holding[:], nil); i >= 0 {
 		st.holding[i], r.holder = r, st
 	}
@@ -83,7 +98,7 @@ func (s *scheduler) leaveRow(now time.Time, st *stream) {
 func (s *scheduler) unlockRows(now time.Time, st *stream) {
 	for _, r := range st.holding {
 		if r != nil && r.holder == st {
-			r.holder, r.moved = nil, now
+			r.holder, r.prepared, r.moved = nil, st.prepared, now
 			s.forgetUnused(r)
 		}
 	}
@@ -97,14 +112,14 @@ func (s *scheduler) forgetUnused(r *row) {
 
 func (s *scheduler) freeRows(now time.Time) {
 	for _, r := range s.rows {
-		if len(r.waiting) > 0 && now.Sub(r.moved) >= r.patience() {
+		if s.relieve(now, r); len(r.waiting) > 0 && now.Sub(r.moved) >= r.patience() {
 			s.startGroup(now, r, len(r.waiting))
 		}
 	}
 }
 
 func (r *row) patience() time.Duration {
-	if r.holder == nil || slices.ContainsFunc(r.waiting, func(st *stream) bool { return st.Timed }) {
+	if r.holder == nil && !r.prepared || slices.ContainsFunc(r.waiting, func(st *stream) bool { return st.Timed }) {
 		return slowAfter
 	}
 	return explainedFor
