@@ -1,6 +1,10 @@
 package door
 
-import "time"
+import (
+	"time"
+
+	"zoneproof/internal/door/protocol"
+)
 
 // A router that has been handed a crowd's requests answers late, pings included, and has no time to say that it is busy. That
 // slowness would follow the sessions to the next router, and grow by the cost of moving them. So the door allows for what it has sent.
@@ -11,9 +15,9 @@ const (
 	fadingBacklog = 2 * tick
 )
 
-// noteBacklog follows each tick. Requests that pile up during a silence don't explain it.
+// noteBacklog follows each tick. Requests that pile up while a router is silent or fading don't explain that.
 func (t *trunk) noteBacklog() {
-	if w := &t.watched; w.silence <= quietTicks*tick {
+	if w := &t.watched; w.silence <= quietTicks*tick && t.status.Load().Fitness < protocol.Fading {
 		now := min(time.Duration(t.owed.Load()-usualOwed)*owedTime, longestBacklog)
 		w.backlog = max(now, w.backlog-fadingBacklog, 0)
 	}

@@ -39,7 +39,7 @@ func (r *toilingRouter) Write(data []byte) (int, error) {
 
 func (r *toilingRouter) serve() {
 	conn, read := link.New(r), map[protocol.LaneID]uint64{}
-	conn.Send(protocol.KindStatus, protocol.Status{Hears: [3]string{"a", "b", "c"}})
+	conn.Send(protocol.KindStatus, protocol.Status{}) // it is too busy to hear other zones
 	for frame, err := conn.Receive(); err == nil; frame, err = conn.Receive() {
 		var in protocol.Input
 		if frame.Kind != protocol.KindInput || frame.Decode(&in) != nil || len(in.Bytes) == 0 {

@@ -8,8 +8,13 @@
 And beside a router that had just been emptied, every other looked slow.
 
 **Fix.** The door counts the answers that each router owes it, a moved session's first included (`door/backlog.go`). Each past 128 explains 1 ms of silence, fading or round trip, up to 2 s. Requests that pile up during a silence don't count,
-or a hung router would earn its own grace. As with a busy router, silence is excused only while others hear its zone, so a zone's loss is found as soon as before.
+or a hung router would earn its own grace. The routers' verdict on a lost zone overrules all this.
 
-**Cost.** Sessions leave a lone router that hangs under a crowd after up to 2 s, where they did after 0.5 s. A request costs the door two more atomic additions.
+**A failed attempt.** Silence was at first excused only while other routers heard that zone, as it is for a busy router. That passed a test with model routers, but real ones swung as before: they are all swamped at once, and then hear nothing either.
+With the fix, three bursts of 5,000 sessions on four cores took no session off a router, and gave no error.
+
+**Left.** A router still steps aside for 5 s when its pings take twice as long as all others', even if only its own load makes them. One does so at a time, and its sessions move between transactions.
+
+**Cost.** Sessions leave a router that hangs under a crowd after up to 2 s if there is no verdict, where they did after 0.5 s. A request costs the door two more atomic additions.
 
 **Tests.** In `TestACrowdIsNotSwungBetweenRouters`, 3,000 sessions moved over 3,000 times in 6 s without the fix. `TestACrowdStillLeavesARouterThatHangs` bounds the cost.
