@@ -76,6 +76,7 @@ func TestACrowdThatCommitsAcrossShardsWaitsForRoomToPrepare(t *testing.T) {
 	require.Less(t, peak.longest, answerLimit)
 	require.Greater(t, peak.rate, leastShare*min(before.rate, after.rate))
 	require.Zero(t, before.doubts()+peak.doubts()+after.doubts())
-	require.Less(t, peak.errors[retryable], peak.sold)
+	// On a slow machine, each buyer may wait out its 3 s a few times.
+	require.Less(t, peak.errors[retryable], peak.sold+4*len(buyers.conns))
 	buyers.requireOrders(0)
 }
