@@ -1,5 +1,7 @@
 package serve
 
+import "time"
+
 // HasJudged reports whether the node has read a version of the catalog. Until then it takes its slowest paths.
 func (s *Server) HasJudged(catalog uint64) bool {
 	judge := s.judges.current.Load()
@@ -19,4 +21,9 @@ func (s *Server) OccupyOwnConnections() (release func()) {
 			<-s.own.places
 		}
 	}
+}
+
+// AwaitPlacesFor sets both limits on the wait for a place to prepare. It must come before any such wait.
+func (s *Server) AwaitPlacesFor(patience time.Duration) {
+	s.places.patience, s.places.still = patience, patience
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -17,13 +18,21 @@ const (
 	reasonNoPlace = "too many transactions across shards are committing on a shard at once"
 )
 
+// placeLimits are those of the places to prepare.
+type placeLimits struct {
+	// most is max_prepared_transactions.
+	most            atomic.Int64
+	patience, still time.Duration
+}
+
 // awaitPlace holds a Prepare until PostgreSQL has room for its part, or ends the job.
 func (j arrival) awaitPlace() {
 	order := j.server.orders.Of(j.duty.Primary)
 	if j.End != wire.Prepare || !j.ok() || order == nil || j.claim != nil {
 		return
 	}
-	most := int(j.server.mostPrepared.Load())
+	limits := &j.server.places
+	most := int(limits.most.Load())
 	j.claim = order.Places.Claim(j.GID, most-most/stepsShare)
 	wait := func() <-chan struct{} {
 		if chans.Closed(j.claim.Granted) {
@@ -32,7 +41,7 @@ func (j arrival) awaitPlace() {
 		return j.claim.Granted
 	}
 	for began := time.Now(); wait() != nil; {
-		patience := min(stillPlaces-order.Places.Still(), placePatience-time.Since(began))
+		patience := min(limits.still-order.Places.Still(), limits.patience-time.Since(began))
 		if patience <= 0 {
 			j.refuse(wire.Aborted, reasonNoPlace)
 		} else if !j.sitOut(wait, patience) {

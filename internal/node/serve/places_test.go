@@ -28,6 +28,7 @@ func (n *node) openPart() *txn {
 
 func TestPreparesPastTheLimitWaitTheirTurn(t *testing.T) {
 	n := startNode(t, 16)
+	n.server.AwaitPlacesFor(patience)
 	var late []*txn
 	for range 10 {
 		late = append(late, n.openPart())
@@ -36,6 +37,7 @@ func TestPreparesPastTheLimitWaitTheirTurn(t *testing.T) {
 	for _, x := range late {
 		x.send(wire.Prepare)
 	}
+	requireSilence(t, late[0].inbox)
 	for _, x := range parts[:len(late)] {
 		n.call(wire.Call{Finish: &wire.Decision{GID: x.gid}})
 	}
