@@ -21,7 +21,7 @@ type Opening uint64
 func OpeningOf(key uint64, steps []Step) Opening {
 	for i := range steps {
 		if steps[i].Op == Bind {
-			return Opening(key + xxhash.Sum64String(steps[i].SQL))
+			return Opening(key + xxhash.Sum64String(steps[i].Gist()))
 		}
 	}
 	return Opening(key)

@@ -17,7 +17,8 @@ A line is also the place for a count and a pace by which to refuse early, and th
 
 **Cost.** A line's fourth class can wait for an opening although an idle backend would suit it alone. In `BenchmarkAQueueOfDistinctStatements`, an arrival and its refusal take 2.6 µs beside 10 waiters, 3.7 µs beside 1,000 and 4.1 µs beside 30,000.
 
-**Left.** Statements of distinct texts are still distinct classes, so [a hot key's share](../../docs/queues.md#in-the-node) of the backends does not hold for them.
+**The same mistake elsewhere.** A hot key's share of the backends, its turns at a row, a retry's place and a pool's share all went by the whole text too, so traced statements had none of them.
+They now leave out a comment at either end (`Step.Gist`, `TestTracedStatementsQueueTogether`). Bound statements that differ in other ways, as by values in their text, still count as unlike.
 
 **Tests.** `TestAWaitersCostDoesNotGrowWithTheQueue` counts the tries for a backend. In `TestACrowdOfDistinctStatementsIsServedThroughAZonesLoss`, on four busy cores, 1,500 buyers bought 35 a second from 0.4.0 and waited 17.8 s.
 They now buy 1,258 and wait 1.8 s. Both of the tester's scripts are right.

@@ -11,7 +11,7 @@ import (
 )
 
 // runInTurn runs a job. One that writes and then waits for its client first takes
-// its turn among those that are the same to the byte, and so want the same rows.
+// its turn among those that have the same statements and values, and so want the same rows.
 func (st *stream) runInTurn(j *job) {
 	st.server.rehearsals.tally.Sample(st.open.Role, j.Steps, shapeOf)
 	if st.place != nil && !j.first && slices.ContainsFunc(j.Steps, setsLockTimeout) {
@@ -47,7 +47,7 @@ func turnOf(j *job) uint64 {
 	var id maphash.Hash
 	id.SetSeed(hashSeed)
 	for i := range j.Steps {
-		_, _ = id.WriteString(j.Steps[i].SQL) // neither ever fails
+		_, _ = id.WriteString(j.Steps[i].Gist()) // neither ever fails
 		_, _ = id.Write(j.Steps[i].Values)
 	}
 	if named := j.Routing.Hashes; j.Routing.Use&owners.Named != 0 && named.First == named.Last { // which need not be its transaction's first key
