@@ -37,3 +37,6 @@ A [provisional login](../bugs/login-by-an-old-catalog.md) is judged again before
 | A cancel request | Dropped if its router doesn't answer | PostgreSQL promises no more |
 | A listener whose role is dropped | It goes on hearing its channels | So does PostgreSQL's |
 | A statement of a session's advisory locks | It names no catalog, so on a router that lags it can run as the role that has just taken a name | The login is a member of that role too, and the statement reads no table |
+
+The planner had one such default too. A view or a policy that needs [an order for its sums](../bugs/order-of-copies-splits-subquery.md) was stored without one if it also called something that the router refuses,
+or could not be printed. It now gets the order in the first case, and is refused in the second (`TestOnlyDoubtfulSumsOfCopiesAreStoredWithAnOrder`). One that 0.4.0 stored so stays as it is until it is defined again.

@@ -10,7 +10,7 @@ A router looks for clients that have left every 100 ms, and abandons their strea
 | Door | A router, with none to go to | Its clients | 9 s, if the client waits | Dropped | **Each is looked at in each tick** |
 | Door | Its lane's window, each way | The window | The link's silence | Dropped | Constant |
 | Door | [A move off a router](../bugs/door-swings-a-crowd.md) | Its clients | 3 or 8 s of silence | Dropped | **Each is looked at in each tick while some must move** |
-| Router | A turn at a TLS handshake | Its clients | **The login's, but only once it has its turn** | **Still takes its turn** | Constant |
+| Router | [A turn at a TLS handshake](../bugs/impatient-logins-never-get-in.md) | Its clients | The login's | Dropped | Constant |
 | Router | Room for a large message, the parser or a merge | [Bytes](../../docs/limits.md) | Seconds, or none waits | Until the deadline | Constant |
 | Router | A failover's backlog, if a replica read | Its clients | 0.5 s | Dropped | Constant |
 | Router | A primary | 256 MiB | 9 s | Dropped | Constant |
@@ -33,7 +33,6 @@ A router looks for clients that have left every 100 ms, and abandons their strea
 1. **The six own connections serve everything in one order.** Decisions and finishes wait behind the checks that follow clients' errors, and each takes two or three round trips of a process that may be 50 ms late.
    With 5,000 connections on three cores, of which a host withheld 40%, commits across shards took up to 12.8 s. Finishing first, and in one round trip, is the next step.
 2. **A full queue for backends refuses late.** Only a key's own queue is refused at once, so past capacity others wait their 9 s.
-3. **The turns at a handshake** serve clients that have given up.
-4. The rest of the bold entries are bounded, and cost little for each.
+3. The rest of the bold entries are bounded, and cost little for each.
 
 To trace the next long wait, a router now [logs each request over 10 s](../../docs/monitoring.md#logs) with what it waited for. That is how the 12.8 s were placed.

@@ -66,7 +66,7 @@ func classify(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		if function, ok := stmt.(*pg.CreateFunctionStmt); ok && err == nil {
 			plan.Definition = storedFunction(n, s.SQL, function)
 		} else if err == nil {
-			plan.Definition = orderStored(n, node)
+			plan.Definition, err = orderStored(n, node)
 		}
 		return plan, err
 	}

@@ -127,10 +127,13 @@ func (r repeat) textOf(node *pg.Node, sql string) (string, error) {
 	}
 	stmt := ast.Unwrap(node)
 	plan, err := planDefinition(r.names, stmt)
-	switch {
+	if err != nil {
+		return "", err
+	}
+	switch ordered, err := orderStored(r.names, node); {
 	case err != nil:
 		return "", err
-	case plan.Kind != DDL || plan.Reindex() != nil || orderStored(r.names, node) != "":
+	case plan.Kind != DDL || plan.Reindex() != nil || ordered != "":
 		return "", errUnrepeatable
 	case r.oneShard || !r.sharded: // the other shards have no rows that it could meet
 	case plan.placement.refusal != nil:

@@ -95,4 +95,6 @@ func TestOnlyDoubtfulSumsOfCopiesAreStoredWithAnOrder(t *testing.T) {
 			assert.Equal(t, want, planOf(t, New(0), scopeWithCopies(), strings.Replace(around, "?", query, 1)).Definition, query)
 		}
 	}
+	const besideRefused = "CREATE VIEW w AS SELECT set_config('role', 'x', true), (SELECT sum(sqrt(org)) FROM r) FROM t"
+	assert.Contains(t, planOf(t, New(0), scopeWithCopies(), besideRefused).Definition, "ORDER BY sqrt(org)")
 }

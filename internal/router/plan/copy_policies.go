@@ -26,13 +26,15 @@ type policyStmt interface {
 }
 
 // orderStored returns the text that several shards must run for DDL, or "" if that is its own.
-func orderStored(n naming.Names, node *pg.Node) string {
+// Code that no statement may run yet is no reason to leave the order out, since that can be replaced.
+func orderStored(n naming.Names, node *pg.Node) (string, error) {
 	_, isPolicy := ast.Unwrap(node).(policyStmt)
 	if !isPolicy && node.GetViewStmt() == nil {
-		return ""
+		return "", nil
 	}
 	node = proto.CloneOf(node)
 	a := newAnalysis(new(reader), n, &Statement{breaksTies: isPolicy, sortsInputs: true, stored: true}, Plan{})
+	a.PastRefusals = true
 	if stmt, ok := ast.Unwrap(node).(policyStmt); ok {
 		table := a.Relation(stmt.GetTable())
 		row := confine.RowSource{Columns: a.columnsOf(table, confine.NoSlot)}.Aliased(stmt.GetTable().GetRelname(), nil)
@@ -41,11 +43,10 @@ func orderStored(n naming.Names, node *pg.Node) string {
 	} else {
 		a.query(node.GetViewStmt().GetQuery(), confine.NewLevel(nil))
 	}
-	if a.Err != nil || !a.Has(effect.LeavesRounding) && (!isPolicy || !a.Has(effect.LeavesTies)) {
-		return ""
+	if !a.Has(effect.LeavesRounding) && (!isPolicy || !a.Has(effect.LeavesTies)) {
+		return "", nil
 	}
-	sql, _ := deparser.Deparse(node)
-	return sql
+	return deparser.Deparse(node)
 }
 
 // shownColumns stands in for a table's key, which a role may not be allowed to read. It looks only at

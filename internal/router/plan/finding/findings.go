@@ -34,6 +34,8 @@ type Findings struct {
 	Exact bool
 	// PerShard is set once it has met zoneproof.shards().
 	PerShard bool
+	// PastRefusals has the walk go on after one.
+	PastRefusals bool
 	// InCode is set while the walk is in users' code, and views counts those that it is in.
 	InCode bool
 	Views  int
@@ -46,7 +48,7 @@ func New(n naming.Names, of *confine.Text, steps *int) *Findings {
 		if *steps += more; *steps > MaxSteps {
 			f.Refuse(errTooComplex)
 		}
-		return f.Err == nil
+		return f.Err == nil || f.PastRefusals && *steps <= MaxSteps
 	})
 	return f
 }
