@@ -81,6 +81,9 @@ func (j queuing) noteTracedDDL(flags wire.StepFlags) {
 // endAudit comes after any watch has ended.
 func (j queuing) endAudit() {
 	if j.auditOpen && j.ok() {
+		if j.Catalog != j.catalog { // what another session's DDL has changed is a reason to try again
+			j.queueOwn(watchPart, j.backend.OwnPortal(), schema.Check(j.catalog))
+		}
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.EndAudit())
 	}
 	j.auditOpen = false

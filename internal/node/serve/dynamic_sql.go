@@ -66,7 +66,7 @@ func (j queuing) endWatch() {
 			verdicts.Pass(j.Catalog, findings)
 		}
 	}
-	if j.ok() && watch.Keyed() { // no other guard follows
+	if j.ok() && watch.Keyed() && !j.auditOpen { // no other guard follows
 		j.settled = len(j.output)
 	}
 	j.dynamic = j.dynamic || !j.ok() && !judged // it may have left anything in the backend

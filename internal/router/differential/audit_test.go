@@ -124,6 +124,14 @@ func testUnreadCursors(t *testing.T, s servers) {
 		"BEGIN; SELECT open_totals();" + replace + "FETCH c",
 		"BEGIN; SET LOCAL search_path = cursors_blank; DECLARE c CURSOR FOR SELECT cursors.held() FROM cursors.customers; SET LOCAL search_path = cursors; FETCH c",
 	}, "\n"), "accounts")
+	w.cluster.must(dynamic)
+	results, err := w.cluster.conn.Exec(t.Context(), "FETCH c").ReadAll()
+	require.Error(t, err)
+	for _, result := range results {
+		assert.Empty(t, result.CommandTag.String(), "a refused FETCH has not completed")
+	}
+	w.cluster.must("ROLLBACK")
+
 	w.script("SELECT", `BEGIN; SELECT open_one(KB); FETCH own; COMMIT
 		BEGIN; SELECT open_one(KA); SELECT next_of('own'); COMMIT
 		BEGIN; SELECT open_any('TABLE customers'); FETCH 2 FROM c; SELECT open_one(KB); FETCH own; COMMIT
