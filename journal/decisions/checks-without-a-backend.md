@@ -9,7 +9,6 @@ A shard refuses a request that names an old catalog, and PostgreSQL checks the r
 | The change stream | `Catalog.Acting` | The catalog that it has, if no shard has a primary and no seat has told of a newer one. A lone seat's log can then be read. Otherwise 40001 |
 | `LISTEN` | The catalog, and a backend if that doesn't list the login | 40001 |
 | `SET ROLE` | The catalog, and a backend if that says no | 40001. A local one asks nobody, since each statement after it is checked |
-| An operator's view of others' statements, and its signals | `Catalog.Acting` | 40001. 0.4.0 let an open transaction use them by an old catalog |
 | A login: password, expiry, `CONNECT`, limit and stored settings | The catalog | If no shard has a primary and no seat has told of a newer catalog, a provisional login. An operator's command always gets that. Otherwise 57P03 |
 | A login's settings | A backend | A provisional login. 0.4.0 kept them unchecked, and planned by `row_security=false` as if that were on |
 
@@ -22,6 +21,7 @@ A [provisional login](../bugs/login-by-an-old-catalog.md) is judged again before
 |---|---|
 | Plans by the role: `$user`, policies and definers | Refuses the request's catalog, or the role |
 | Caches descriptions, spellings of settings and drawn keys, by role and catalog | The same, for the statement that uses them |
+| Writes others' statements into a query of `pg_stat_activity`, or signals their sessions, for an operator | Refuses the catalog, even if the query fails or its transaction is open. A confirmation was added here and taken out again, since no test failed without it |
 | Shares a replica read between sessions of one role and the same settings | The same, for the read that is shared |
 | Answers `SET` of a custom setting, `SHOW`, `BEGIN` and `DEALLOCATE` | Nothing. They have no effect outside the session |
 

@@ -64,11 +64,10 @@ func TestOnlyAMemberActsAsARole(t *testing.T) {
 				search.refused(denied, sql)
 			}
 			owner.must("GRANT on_call TO search")
-			search.must(operate, "BEGIN", "SELECT count(*) FROM docs")
-			owner.must("REVOKE on_call FROM search")
-			_ = search.Exec(t.Context(), fmt.Sprintf("SELECT pg_terminate_backend(%d)", owner.PID())).Close() // its transaction may fail for the DDL
-			owner.must(who)
-			search.must("ROLLBACK")
+			search.must(operate)
+			owner.must("REVOKE on_call FROM search /* private */")
+			err := search.Exec(t.Context(), fmt.Sprint("SELECT query::int FROM pg_stat_activity WHERE pid = ", owner.PID())).Close()
+			require.ErrorContains(t, err, activity.Hidden)
 		})
 	})
 

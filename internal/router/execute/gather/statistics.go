@@ -6,7 +6,6 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/stats"
-	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
 )
 
@@ -31,17 +30,9 @@ func Statistics(s *executor.Env, held *executor.Holding, p *plan.Plan, sql strin
 		return s.Hold(held, earlier+bytes)
 	}
 	return p.WithGathered(sql, grow, func(source plan.Source) ([]byte, error) {
-		if source == plan.OwnPID || source == plan.OwnAddress {
-			return asker.Gather(s.Interrupt.Ctx, source)
-		}
-		if source.OfSessions() && asker.Viewer.Operator { // a shard lets an open transaction go on under an old catalog
-			confirmed, err := s.Co.Rights(txn.ByPrimary)
-			if err != nil {
-				return nil, err
-			}
-			asker.Viewer.Operator = confirmed.Operator()
-		}
 		switch {
+		case source == plan.OwnPID || source == plan.OwnAddress:
+			return asker.Gather(s.Interrupt.Ctx, source)
 		case !source.OfSessions() && s.View.Map().Shards() == 1:
 			return nil, nil
 		case source == plan.Increments: // the shard knows them
