@@ -16,6 +16,6 @@ half transaction.
 
 **Cost.** The proof reads PostgreSQL's log lines. If a release of it changed their words, streams would halt, and every test of them would fail.
 
-**Not covered.** The files in `pg_logical/mappings`, which only a transaction of DDL needs that overlapped a `VACUUM FULL` of a catalog. Their loss was not tried.
+The files in `pg_logical/mappings` got [a proof of their own](lost-mapping-drops-a-column.md) later.
 
 **Tests.** `TestASlotThatHasLostItsFileDecodesNothing`, `TestAReplicaReplacesASlotThatHasLostItsFile`.

@@ -64,11 +64,12 @@ type Config struct {
 
 // Decoder reads postgres.Slot.
 type Decoder struct {
-	config  Config
-	life    context.Context
-	feed    *feed
-	pid     uint32 // the walsender's
-	footing *footing
+	config   Config
+	life     context.Context
+	feed     *feed
+	pid      uint32 // the walsender's
+	footing  *footing
+	mappings mappings
 	translator
 
 	durable wal.LSN
@@ -188,7 +189,11 @@ func (d *Decoder) takeData(ctx context.Context, body []byte, pace time.Duration)
 	case len(body) <= payloadAt || body[0] != 'w':
 		return nil
 	}
-	return d.takeMessage(ctx, body[payloadAt:], pace)
+	defined := d.defined
+	if err := d.takeMessage(ctx, body[payloadAt:], pace); err != nil || d.defined == defined {
+		return err
+	}
+	return d.mappings.require(ctx, d.config, d.xid, (&cursor{rest: body[1:]}).lsn())
 }
 
 // takeMessage takes one of pgoutput's.

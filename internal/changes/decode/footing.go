@@ -18,7 +18,7 @@ import (
 )
 
 // ErrUnsound says that the slot would leave out changes, and so is of no use.
-var ErrUnsound = errors.New("the slot has lost the file that it restarts from")
+var ErrUnsound = errors.New("the slot has lost a file that it needs")
 
 // footing proves that a walsender misses nothing from start on (rule 15). One that lacks its RestartFile gives no error.
 // It skips each commit until the open transactions have ended, as a new slot does. Or it takes up a later file, and sends

@@ -1,0 +1,19 @@
+# A slot that had lost a mapping left a column out of its lines
+
+**Found by** a developer, who tried what [an earlier fix](lost-restart-file-leaves-a-gap.md) had left out.
+
+**How it showed.** A transaction added a column and inserted a row. `VACUUM FULL` then rewrote the catalogs before the slot had got there, and one file in `pg_logical/mappings` was removed.
+The row's line lacked the new column, with no error. Other lines had a column's old name, or an enum's old label. Some losses gave an error at every try instead.
+
+**Cause.** Those files tell which version of a catalog's row each command of the transaction saw. Without one, PostgreSQL takes the row as it was before the transaction.
+
+**A wrong guess.** The rewrite was thought to have to overlap the DDL, whose locks mostly prevent that, so a first attempt found no loss. It need only come before the decoding.
+
+**Fix.** The WAL names each such file, and its size. When a transaction defines a table, the decoder reads the WAL from there to its end, and looks for the files before it uses another row (`decode/mappings.go`).
+If one is missing or short, the seat drops its slot, and a peer decodes.
+
+**Not covered.** Noise in a file of the right size, a file that is lost within a second of that look, and a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
+
+**Cost.** While it decodes DDL, a seat opens one more session a second, and reads its backlog of WAL once more.
+
+**Test.** `TestASlotThatHasLostAMappingDecodesNoRowByTheOldColumns`.
