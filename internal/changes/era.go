@@ -23,12 +23,31 @@ type Era struct {
 // which may start before an older one. Consumers know any other LSN as itself.
 type Eras []Era
 
+const eraStride = 1 << 32
+
 // Begin adds an era to a WAL that reached as far as end. Its positions must also be above those of an era that
 // was lost with its record, which only the clock can ensure: no shard writes eraStride bytes in a second.
 func (e Eras) Begin(start, end wal.LSN, now time.Time) Eras {
-	const eraStride = 1 << 32
 	base := max(wal.LSN(max(now.Unix(), 0)), e.Show(Position{Commit: end}).Commit/eraStride+1) * eraStride
 	return append(slices.Clip(e), Era{Start: start, Base: base + start%alignment})
+}
+
+// apartBy is the distance between two shards' positions, so that neither has a line at one of the other's (rule 14).
+const apartBy = 1 << 44
+
+// Apart are the eras that set a shard with none apart from the others. No seat may have served anything from start on.
+func Apart(shard int, start wal.LSN) Eras {
+	return Eras{{Start: start, Base: start + wal.LSN(shard)*apartBy}}
+}
+
+// AreApart says that those are all that a shard has. It has then had no vouch, and was neither restored nor added.
+func (e Eras) AreApart(shard int) bool {
+	return len(e) == 1 && slices.Equal(e, Apart(shard, e[0].Start))
+}
+
+// DateApart is the date for Begin that keeps apart the eras which several shards begin together.
+func DateApart(shard int, now time.Time) time.Time {
+	return now.Add(time.Duration(shard) * (apartBy / eraStride) * time.Second)
 }
 
 // Show gives a position of the log as consumers know it.

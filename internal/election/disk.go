@@ -142,6 +142,16 @@ func (m *Machine) Vouch(now time.Time) error {
 	return nil
 }
 
+// WouldPassOver names a peer that has the most WAL, if a vouch would let this seat and the third elect one of themselves without it.
+func (m *Machine) WouldPassOver() (_ Seat, would bool) {
+	self, longest := m.view(), m.longest()
+	if m.proven || !m.measured || !self.isBehind(&longest) || longest.Phase != Searching || !m.peers[longest.From].alive() {
+		return Nobody, false
+	}
+	third := &m.peers[Seats-self.From-longest.From]
+	return longest.From, third.alive() && third.last.is(Proven) && third.last.isBehind(&longest)
+}
+
 // mayLoseEpochs says that a vouch stands in for a seat that may know of later epochs than this one does.
 func (m *Machine) mayLoseEpochs() bool {
 	if m.proven {

@@ -9,6 +9,9 @@ func (m *Machine) Refute(due VouchID) {
 	m.advance()
 }
 
+// Refuted says that the shard has not had that vouch.
+func (m *Machine) Refuted() bool { return m.state.Ancestry.refuted() }
+
 // refuted says that the seat takes no part in any election, and follows nobody.
 func (a *Ancestry) refuted() bool { return a.Vouch < a.Due }
 

@@ -42,7 +42,7 @@ func (e Evidence) asks() bool {
 
 // Objection says why a seat that waits needs an operator's own look, if it does.
 func (e Evidence) Objection() string {
-	objection, lack := e.doubtOfDisk(), e.Seat.Lacks
+	objection, lack := cmp.Or(e.Shard.Outranked(), e.doubtOfDisk()), e.Seat.Lacks
 	switch {
 	case lack == nil, lack.AtMost && objection == "":
 		return objection

@@ -12,7 +12,9 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/terse"
+	"zoneproof/internal/wal"
 )
 
 func TestWhatOnlyItsOwnShardUnderstands(t *testing.T) {
@@ -33,15 +35,22 @@ func TestWhatOnlyItsOwnShardUnderstands(t *testing.T) {
 	}
 
 	t.Run("a position", func(t *testing.T) {
-		// Two commits that each begin a segment of WAL have the same position, once the shard that is behind has caught up.
+		// Two commits that each begin a segment of WAL have the same LSN, once the shard that is behind has caught up.
 		var last [2]changes.Position
-		for tries := 0; tries == 0 || last[0] != last[1]; tries++ {
+		lsn := func(shard int) wal.LSN { return last[shard].Commit % (1 << 32) }
+		for tries := 0; tries == 0 || lsn(0) != lsn(1); tries++ {
 			require.Less(t, tries, 50)
-			behind := terse.Choose(last[0].Before(last[1]), 0, 1)
+			behind := terse.Choose(lsn(0) < lsn(1), 0, 1)
 			last[behind] = update(behind, "", "SELECT pg_switch_wal()").Position
 		}
-		_, refusal := s.Connect(0).Exec(t.Context(), fmt.Sprintf("SELECT * FROM zoneproof.changes(1, '%s', 'moves')", last[0]))
-		knownbug.Limit(t, "limits-of-the-stream", terse.Choose(refusal == nil, errors.New("shard 1 took shard 0's position"), nil), "took")
+		conn := s.Connect(0)
+		for shard := range last {
+			const follow = "SELECT * FROM zoneproof.changes(%d, '%s', 'moves')"
+			_, err := conn.Exec(t.Context(), fmt.Sprintf(follow, shard, last[1-shard]))
+			require.Equal(t, "22023", pgsql.State(err), err)
+			_, err = conn.Exec(t.Context(), fmt.Sprintf(follow, shard, last[shard]))
+			require.NoError(t, err)
+		}
 	})
 	t.Run("an OID", func(t *testing.T) {
 		update(1, "SELECT lo_unlink(lo_create(0)) FROM generate_series(1, 999);", "") // which sets its numbers apart

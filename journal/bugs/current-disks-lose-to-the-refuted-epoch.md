@@ -11,6 +11,15 @@ though it had been down for 50 orders. The manual's next step, a vouch for it, d
 
 **Not chosen.** The seats could refuse a vouch for one that is alone in its last epoch. But a single current disk that is put back can look just the same, since old disks give epochs' numbers again.
 
-**What stays.** Only the advice has changed. An operator who leaves that disk in place, and accepts a loss with a vouch for it, still loses the orders.
+**The second fix.** At first only the advice changed, and an operator who left that disk in place still lost the orders, whichever seat the vouch was for. Now the seats of a refuted shard report their histories.
+The router refuses every vouch while the seat that would win lacks WAL that is known to have been durable: another seat has the router's sighting, or both others have that WAL. The operator
+then sets aside the disks whose writes are to go, so the shard can always be brought back. A first version compared only positions and histories. It missed the usual case, in which
+the old disks begin an epoch of the lost one's number at the same place. Seats now report a checksum of each epoch's first record too.
 
-**Test.** `TestCurrentDisksThatArePutBackWin`. An independent tester found that the former remedy passes it in 2 of 7 runs, since the third seat doesn't always store the refuted epoch. That tester's own four runs of the new remedy lost nothing.
+A second way to lose a reachable disk's writes was to vouch for a short log beside a proven seat that lags, since those two are a quorum. The longest log then won only by a preference. A node now refuses that vouch, and names the other seat.
+
+**What stays.** A lone current disk is passed over if the operator's router has itself been served by the old disks, since it then looks like a deposed primary's tail. Routers and seats of 0.4.0 refuse neither.
+
+**Cost.** A vouch first waits up to a second for the three seats' reports.
+
+**Tests.** `TestNoVouchLetsAnOldEpochOutrankCurrentDisks`, `TestNoVouchPassesOverALongerLog` and `TestCurrentDisksThatArePutBackWin`. An independent tester found that the former remedy passes it in 2 of 7 runs, since the third seat doesn't always store the refuted epoch. That tester's own four runs of the new remedy lost nothing.

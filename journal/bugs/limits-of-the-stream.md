@@ -1,4 +1,4 @@
-# Late consumers, other shards' positions, and `oid` columns
+# Late consumers, and `oid` columns
 
 **What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
 
@@ -7,10 +7,11 @@
 | How it shows | Cause | Test of the stated limit |
 |---|---|---|
 | A consumer that is past the retention gets 72000, and needs a new snapshot | A stalled consumer may hold nothing back, and disks are finite | `TestAReaderFarBehindGetsEveryChange` |
-| A shard takes another's position if it has a line there too, and its consumer then misses changes | A line's position doesn't name its shard, and seats of earlier releases must give the same bytes | `TestWhatOnlyItsOwnShardUnderstands/a_position` |
 | A line has its own shard's number in an `oid` column, where clients know shard 0's | The type doesn't say what it numbers | `TestWhatOnlyItsOwnShardUnderstands/an_OID` |
 | After a dump and a load, that number names nothing, as with `pg_dump` | The same | `TestHardCases/a_value_that_numbers_a_table` |
 
-**What to do.** Let `zoneproof changes --state` keep the positions. Give such a column the type `regclass`.
+**What to do.** Give such a column the type `regclass`.
 
 **Cost.** None.
+
+That a shard took another's position was among these, and [has been mended](shard-takes-another-shards-position.md).

@@ -17,17 +17,23 @@ While the storage is away, the primary notes the durable position and the agreed
 **The tear** remained under two wrong clocks in one shard, or one in an outage whose last primary was restarted or away meanwhile. Commits across shards now log their [causes](../decisions/backups.md#causes),
 by which a plan proves that it has read enough. If it has not, it reads more, or refuses.
 
-**Still open.** Causes tell nothing of commits from before a span, or from before the upgrade. For a moment that is closer to those than the clocks' error, a tear is still possible. The subtest `with_a_commit_from_before_causes_were_kept` is expected to fail.
-Such clocks also move the moment itself. And a restore doesn't keep the order of two separate transactions that are closer than the clocks' difference.
+**The tear at a span's start.** An independent tester of backups then showed one on the real programs. A shard's clocks were five minutes ahead, a true vouch began a new span on the other,
+and a restore to just after that had one side of a transfer. A span began with no causes, so nothing said what its base backup rested on.
 
-**Why the tear is not refused.** A commit from before a span is in the base backup, and its shard's files say nothing of its other parts. Only a position on each other shard, taken after the span began, could prove them to be within the cuts.
+A span now gets an [anchor](../decisions/backups.md#anchors): a position on every other shard, which a router takes after the span has begun. Until it has one, its shard can only be restored alone.
+A plan also takes in the causes of the shard's earlier spans, which guards the gaps of backups that 0.4.0 made, as far as those spans reached.
 
-| Cure | Why not |
+| Other cure | Why not |
 |---|---|
-| Offer only moments that causes prove whole | No backup of 0.3.1 has a cause, so none would open. Nor would that of a cluster whose shards share no transaction, which looks the same |
-| Offer no moment in a span's first minutes | The same wrong clocks would measure those minutes. It only raises the error that a tear needs, and takes sound moments from everyone |
+| Offer only moments that causes prove whole | No backup of 0.3.1 has a cause, so none would open |
+| Offer no moment in a span's first minutes | The same wrong clocks would measure those minutes |
 | Refuse when the clocks are seen to differ | Two wrong clocks of three are what the dates go by, and backups record no comparison between shards |
-| Have a router log every shard's position when a span begins, and offer no moment before that | This would be sound for new spans, though not for old backups. But a gap would then last until a router reached all shards, so one shard's outage would end another's backups. It was not built |
+| Only inherit the last span's causes | The commits in the gap itself have none, and nor do those from before backups were turned on |
+| Log the anchor in the WAL, and offer no moment before it | One shard's outage would leave a gap in another's backups. In the head it counts for the whole span, whenever it comes |
+
+**Still open.** A span that an earlier release began has no anchor, and the commits of 0.3.1 have no causes. For a moment that is closer to such a span's start, or to those commits, than the clocks' error, a tear is still possible.
+Nothing that those releases stored can rule it out, and their backups must open. The subtest `with_a_commit_of_release_0.3.1,_which_logged_no_causes` is expected to fail.
+Wrong clocks also move the moment itself. And a restore doesn't keep the order of two separate transactions that are closer than the clocks' difference.
 
 **Why no fix is possible for that order.** Let A commit on one shard and B on another, through two routers, with no message between the two sides meanwhile. Say that A is dated just before the moment, and B just after it.
 
@@ -38,6 +44,6 @@ A hybrid clock changes neither history, since it travels only with messages. It 
 To rule the second history out, each commit must either hear from something that all shards share, or wait out the greatest skew before it is acknowledged. The first ends a shard's independence, and the second is 20 s.
 Two wrong clocks of three are the same case: they are what one wrong clock would show, with the true time elsewhere.
 
-**Cost.** An outage leaves up to 2,048 more chunks.
+**Cost.** An outage leaves up to 2,048 more chunks. A head has two more fields, and each router calls every shard once when spans begin. After a gap, the cluster has no new moment until a router has reached all shards.
 
-**Tests.** `TestARestoreIsWholeOrRefusedWhateverTheClocksSay`, `TestNoTornCutPassesForWholeWhateverWasRead`, `TestACommitCountsAsNoEarlierThanTheSeatsAgreed` and `TestWALIsDatedWhileTheStorageIsAway`. `TestARestoreHasNoCommitWithoutAnEarlierOne` is expected to fail.
+**Tests.** `TestARestoreAfterAGapIsWholeOrRefused`, `TestARestoreIsWholeOrRefusedWhateverTheClocksSay`, `TestNoTornCutPassesForWholeWhateverWasRead`, `TestACommitCountsAsNoEarlierThanTheSeatsAgreed` and `TestWALIsDatedWhileTheStorageIsAway`. `TestARestoreHasNoCommitWithoutAnEarlierOne` is expected to fail.

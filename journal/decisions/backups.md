@@ -132,7 +132,19 @@ If either fails, the plan reads twice as far on both sides, and tries again. It 
 **Vouches.** A cause is an epoch and a position. One that a vouch has lost counts as the end of what the shard kept of that epoch, so the tear that the operator accepted bars no later moment.
 That needs the new epoch to be above the lost ones, which a vouch ensures for those that its router knows of. Otherwise restores are refused until the shard has passed that epoch.
 
-**What it can't see.** A span begins with no causes, and earlier releases log and keep none. For those commits the bound S is still all there is.
+### Anchors
+
+A span's base backups have commits whose causes are in none of its WAL. So once the first head is stored, the primary names the span in its status. A router that sees this asks it how many shards have joined,
+asks each of those for a position that has passed its gate, and sends them back. The next head keeps them as the span's *anchor*, and a plan counts that among the causes before every excerpt of the span.
+
+**Proof.** Let a commit, or a decision, lie before the span's WAL. All its transaction's prepares had passed their gates before it was written, and so before the router asked. Every later primary of those shards has them.
+So the anchor is past each, which is all that the proof above needs of P. It doesn't matter when the anchor comes, or from which router.
+
+A late anchor only proves less: a moment is refused if a part that was prepared before the anchor has no end within the cuts. So the router asks all shards at once, and one that is down delays no other's position.
+A span with no anchor yet offers its moments only to a restore of that shard alone. A cluster of one shard needs none.
+
+**What it can't see.** Releases up to 0.4.0 ask for no anchor, and drop both fields from a head that they store. A plan then has only the causes of the shard's earlier spans. Releases up to 0.3.1 log no causes at all.
+For those commits the bound S is still all there is.
 
 ## A new identity
 

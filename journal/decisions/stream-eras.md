@@ -37,6 +37,15 @@ the shifted positions, so a consumer needs a new snapshot after a rollback, even
 A vouch for a rebooted replica now causes an election, with all that follows a vouch. If no seat is left with a log that it can continue, the stream halts until an operator restarts it.
 A replica that wins with the record, but before it was ever fresh, records the vouch a second time.
 
+## Shards apart
+
+A winner whose shard has no era records one that starts at its fork, with a base that is [the shard's number times 2^44 above that](../bugs/shard-takes-another-shards-position.md). Shard 0 needs none.
+
+**Proof.** The record comes before the first round of the gate. Nothing past the fork is durable until then, so no log has it, and none is dropped. A seat goes on duty in that epoch or a later one only once it has replayed
+a durable position, and so the record. A later winner that lacks the record follows an epoch that never served, and records its own. So all seats that serve a line give it one position.
+
+Such an era loses nothing. So backups continue their span through it, and write its base into the head, where 0.4.0 finds what it expects. A vouch's or an added shard's base is raised by the same multiple.
+
 ## Logs of earlier releases
 
 Such a log names no epoch, so its witness [takes the last one that its seat saved](../bugs/true-vouch-drops-earlier-logs.md) under that release.

@@ -104,13 +104,16 @@ func (l *leg) rest(atOnce int) int {
 
 func (l *leg) open(ctx context.Context) (reader *postgres.BaseReader, err error) {
 	if len(l.base.Legs) > 0 {
-		return l.Postgres.ResumeBase(ctx, l.base.Start)
+		return l.Postgres.ResumeBase(ctx, max(l.base.Start, l.request.Imaged))
 	}
 	if reader, l.base.Start, err = l.Postgres.BeginBase(ctx); err != nil {
 		return nil, err
 	}
 	if head := l.request.Head; l.base.Start < max(head.Start, lastBase(head).Start) {
 		return nil, errors.New("its last restartpoint is older than the archive")
+	}
+	if l.base.Start < l.request.Imaged {
+		return nil, errors.New("its last restartpoint is older than the primary's checkpoint")
 	}
 	return reader, l.withConn(ctx, func(conn *pgconn.PgConn) (err error) {
 		l.base.Owner, err = schema.Owner(ctx, conn)

@@ -34,6 +34,7 @@ func planOne(ctx context.Context, from backup.Source, number int, at time.Time) 
 	if err != nil {
 		return nil, err
 	}
+	o.alone = true
 	p := &planner{store: s}
 	return p, p.chooseSpans(ctx, Survey{o}, at)
 }
@@ -46,7 +47,6 @@ func PlanShard(ctx context.Context, from backup.Source, number int, at time.Time
 		return nil, err
 	}
 	s := &p.shards[0]
-	s.alone = true
 	if err := s.read(ctx, p.at, p.at); err != nil {
 		return nil, err
 	}

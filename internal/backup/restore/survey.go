@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/backup"
 	"zoneproof/internal/backup/store"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -26,6 +27,28 @@ type offer struct {
 	heads []store.Found
 	// absent has the cluster's moments at which the shard had not joined.
 	absent []wire.Stretch
+	// alone says that no other shard is restored with it.
+	alone bool
+}
+
+func (o *offer) momentsOf(h store.Found) wire.Stretch {
+	if o.alone {
+		return h.Moments()
+	}
+	return h.SharedMoments()
+}
+
+// causesBefore stands for those of a shard's commits from before a span. One that an earlier release
+// began has no anchor, and then the earlier spans' causes are all that is known.
+func (o *offer) causesBefore(head *backup.Head) wal.Causes {
+	causes := wal.Causes{}
+	causes.Add(head.Anchor)
+	for _, earlier := range o.heads {
+		if earlier.Span < head.Span {
+			causes.Add(earlier.Next.Causes)
+		}
+	}
+	return causes
 }
 
 func onEachShard(ctx context.Context, count int, work func(context.Context, int) error) error {
@@ -108,7 +131,7 @@ func (v Survey) Newest() (wire.Moment, error) {
 	for i, o := range v {
 		moments[i] = slices.Clone(o.absent)
 		for _, h := range o.heads {
-			moments[i] = append(moments[i], h.Moments())
+			moments[i] = append(moments[i], o.momentsOf(h))
 		}
 	}
 	newest := wire.LastInAll(moments)
@@ -117,7 +140,7 @@ func (v Survey) Newest() (wire.Moment, error) {
 			if h.Err != nil {
 				return newest, h.Err
 			}
-			if newest.In(h.Moments()) {
+			if newest.In(o.momentsOf(h)) {
 				break
 			}
 		}
@@ -152,9 +175,12 @@ func (v Survey) joinedBy(at time.Time) Survey {
 func (o *offer) headAt(at time.Time) (none backup.Head, _ error) {
 	var ranges []string
 	for _, h := range slices.Backward(o.heads) {
-		switch moments := h.Moments(); {
+		switch moments := o.momentsOf(h); {
 		case wire.MomentOf(at).In(moments):
 			return h.Head, nil
+		case wire.MomentOf(at).In(h.Moments()):
+			return none, fmt.Errorf("%s cannot be restored: no router has reached every shard since the backups of shard %d began anew, "+
+				"so it may have part of a transaction: choose an earlier moment, or open the shards one by one", wire.MomentOf(at), o.number)
 		case h.Err != nil && beginningOf(h.Span).Before(at):
 			return none, h.Err
 		case moments.To != 0:

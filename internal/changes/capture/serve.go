@@ -54,7 +54,7 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		if request.Snapshot {
 			after, err = c.sendSnapshot(ctx, conn, out, send)
 		} else {
-			after, err = vet(ctx, now.Primary, *eras, request.After)
+			after, err = vet(ctx, now.Primary, c.Shard, *eras, request.After)
 		}
 		if err != nil {
 			return err
@@ -82,11 +82,13 @@ func (c *Capture) onceSecured(out *outlet, wait func(changed <-chan struct{}) er
 }
 
 // vet finds a consumer's position in the log. It refuses one after which to resume would skip changes.
-func vet(ctx context.Context, primary duty.Primary, eras changes.Eras, shown changes.Position) (changes.Position, error) {
+func vet(ctx context.Context, primary duty.Primary, shard int, eras changes.Eras, shown changes.Position) (changes.Position, error) {
 	after, found := eras.Find(shown)
 	switch {
 	case shown.InSnapshot():
 		return after, fmt.Errorf("%w: %s is inside a snapshot that was cut short; take a new one", changes.ErrGone, shown)
+	case !found && eras.AreApart(shard):
+		return after, fmt.Errorf("%w: this shard has given no such position as %s; is it another shard's?", changes.ErrRefused, shown)
 	case !found:
 		return after, fmt.Errorf("%w: a vouch has lost changes that came before it", changes.ErrGone)
 	case primary == nil || after.Resume() <= primary.Durable():

@@ -75,7 +75,7 @@ func TestASeatThatWasLateToLearnOfAVouchTellsOfNoTenureThatItHasNotSent(t *testi
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	require.NoError(t, c.log.Reset(changes.Tip{Through: changes.Reached(8)}))
 	known, later := c.eras.Load(), &changes.Eras{{Start: 8, Base: 1 << 40}}
-	after, err := vet(t.Context(), nil, *known, later.Show(changes.Reached(16)))
+	after, err := vet(t.Context(), nil, 0, *known, later.Show(changes.Reached(16)))
 	require.NoError(t, err)
 	reader, err := c.log.Read(after)
 	require.NoError(t, err)

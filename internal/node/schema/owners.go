@@ -98,13 +98,14 @@ func ReadOwnMap(ctx context.Context, conn *pgconn.PgConn, call wire.ReadMap) (*w
 		return nil, err
 	}
 	joined, _ := strconv.Atoi(string(row[0])) // it is an integer
-	eras, err := ReadEras(ctx, conn)          // which on a founder only a vouch or a restore begins
+	eras, err := ReadEras(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
 	expected, err := query(ctx, conn, "TABLE zoneproof.steps_expected")
 	founder := !history.Map.Moved() && len(history.Map.Ranges(history.Shard)) > 0
-	return &wire.OwnMap{Holdings: history.Map.Holdings(), Doubted: history.Doubted, Joined: joined, Stepless: founder && len(eras) == 0 && len(expected) == 0}, err
+	unvouched := len(eras) == 0 || eras.AreApart(history.Shard) // on a founder, only a vouch or a restore begins another
+	return &wire.OwnMap{Holdings: history.Map.Holdings(), Doubted: history.Doubted, Joined: joined, Stepless: founder && unvouched && len(expected) == 0}, err
 }
 
 // ListGiven answers the call of that name. It works on a standby too.

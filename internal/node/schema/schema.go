@@ -88,7 +88,7 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 		return err
 	}
 	// This may be the restore of a cluster that had a shard of the same number, whose positions must not pass (rule 14).
-	return RecordEras(ctx, conn, changes.Eras{}.Begin(1, 0, time.Now()))
+	return RecordEras(ctx, conn, changes.Eras{}.Begin(1, 0, changes.DateApart(f.Shard, time.Now())))
 }
 
 // rangeStarts is a bytea[] literal of each shard's first hash.

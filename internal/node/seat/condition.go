@@ -28,6 +28,8 @@ type condition struct {
 	Libraries uint64 `cbor:",omitempty"`
 	// Transfers is always set. Without it, release 0.4.0 would give a crashed primary's WAL over a link that is gone.
 	Transfers bool `cbor:",omitempty"`
+	// KnowsApart is set from release 0.4.1 on. See setApart.
+	KnowsApart bool `cbor:",omitempty"`
 }
 
 // conditions is guarded by Seat.mu.

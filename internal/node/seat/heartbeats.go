@@ -112,7 +112,7 @@ func (s *Seat) sendHeartbeat() {
 	}
 	own := s.conditions.own
 	own.Damaged, own.Unscrubbed = s.health.Damaged(), s.health.Unscrubbed()
-	own.Transfers = true
+	own.Transfers, own.KnowsApart = true, true
 	beat.Condition, beat.Arrival = &own, h.arrivals[s.self]
 	beat.Vouched, beat.Lossy = s.mark.Vouched()
 	if beat.Phase == election.Voting {

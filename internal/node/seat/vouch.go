@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +17,10 @@ func (s *Seat) Vouch(ctx context.Context, call wire.Vouch) (err error) {
 	var waiting *primary // elected before the vouch, and kept from serving by lost WAL
 	s.change(func() {
 		if s.machine.Absolve() {
+			return
+		}
+		if longest, would := s.machine.WouldPassOver(); would {
+			err = fmt.Errorf("%s has more WAL, which would be lost: vouch for that seat, or stop it to give its WAL up", s.names[longest])
 			return
 		}
 		lossy := s.machine.PassLostEpochs(call.Led) || s.machine.HasLost(call.Seen) || s.machine.VouchAcceptsLoss()
@@ -44,6 +49,14 @@ func (s *Seat) Vouch(ctx context.Context, call wire.Vouch) (err error) {
 		s.change(func() { waiting.ahead = "" })
 	}
 	return nil
+}
+
+// descentOf is as in the report. The caller holds mu.
+func descentOf(s *Seat) *wire.Descent {
+	if !s.machine.Refuted() {
+		return nil
+	}
+	return vouch.ReadDescent(wal.Dir(s.postgres.Data.WALDir()), s.output.Mark.Position.Epoch, toldEpochs)
 }
 
 // unproven is as in the report.

@@ -12,6 +12,9 @@ import (
 // Backups is the node's part in those.
 type Backups interface {
 	TakeBackup(context.Context, wire.TakeBackup) error
+	// Unanchored is as in the status. Server.Announce must follow each change.
+	Unanchored() string
+	Anchor(wire.Anchor)
 	RestoreShard(context.Context, wire.RestoreShard) (newest wire.Moment, _ error)
 	AwaitRestorable(context.Context, duty.Primary, wal.LSN) error
 }
@@ -28,6 +31,14 @@ func (m moving) AwaitBackups() error {
 		return err
 	}
 	return m.server.config.Backups.AwaitRestorable(ctx, m.duty.Primary, written)
+}
+
+func answerArchive(ctx context.Context, backups Backups, call *wire.Call) error {
+	if call.Anchor != nil {
+		backups.Anchor(*call.Anchor)
+		return nil
+	}
+	return backups.TakeBackup(ctx, *call.TakeBackup)
 }
 
 func (s *Server) restoreShard(ctx context.Context, call wire.RestoreShard) wire.Answer {

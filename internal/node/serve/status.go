@@ -15,6 +15,9 @@ func (s *Server) publish() {
 	s.publishLocked()
 }
 
+// Announce is for another part of the node, which has changed what the status says.
+func (s *Server) Announce() { s.publish() }
+
 func (s *Server) publishLocked() {
 	now, _ := s.config.Seat.Current()
 	current, _ := s.config.Topology.Current()
@@ -32,6 +35,9 @@ func (s *Server) publishLocked() {
 		status.Unindexed = s.indexes.unindexed(now)
 		status.Orphans, status.Leftovers, status.LeastCatalog = s.orphans, s.leftovers, s.leastAsked
 		status.Fences, status.Moving = s.resolver.fences.Generation(), s.moves.Unfinished()
+		if s.config.Backups != nil {
+			status.Unanchored = s.config.Backups.Unanchored()
+		}
 	}
 	if reflect.DeepEqual(status, s.status) {
 		return

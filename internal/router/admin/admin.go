@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/question"
 	"zoneproof/internal/topology"
@@ -47,6 +48,10 @@ func Vouch(ctx context.Context, f Fleet, role catalog.Acting, shard int, zoneNam
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
 	name, known := f.Topology().NodeName(shard, zone), f.Shard(shard)
+	evidence := health.Shard{Seen: known.Seen, Seats: inspectSeats(ctx, f, f.Topology(), shard, newClockSurvey())}
+	if why := evidence.Outranked(); why != "" {
+		return "", failure("55000", hintStatus, "%s takes no vouch, since %s", name, why)
+	}
 	answer, err := f.Call(ctx, shard, zone, wire.Call{Vouch: &wire.Vouch{Led: known.Epoch, After: known.Vouch, Seen: known.Seen}})
 	switch {
 	case err != nil:

@@ -54,7 +54,7 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 	if err != nil {
 		return err
 	}
-	if err := schema.RecordEras(ctx, conn, eras.Begin(evidence().knownDurable(winner, eras), winner.History.Fork(), date)); err != nil {
+	if err := schema.RecordEras(ctx, conn, eras.Begin(evidence().knownDurable(winner, eras), winner.History.Fork(), changes.DateApart(winner.Shard, date))); err != nil {
 		return err
 	}
 	if err := schema.DoubtDeal(ctx, conn); err != nil {
