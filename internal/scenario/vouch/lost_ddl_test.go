@@ -231,13 +231,15 @@ func (c *cluster) mend(ddl string) {
 
 // repeatDDL follows the manual.
 func (c *cluster) repeatDDL(ddl string) {
+	c.eventually(func() error { return c.tryDDL(ddl) })
+}
+
+func (c *cluster) tryDDL(ddl string) error {
 	config, err := pgconn.ParseConfig(c.URL(0))
 	require.NoError(c.t, err)
-	c.eventually(func() error {
-		return c.beneath(c.Primary(c.shard), `BEGIN;
-			SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;
-			SET ROLE `+config.User+`; `+ddl+`; RESET ROLE;
-			SELECT zoneproof.end_ddl(convert_to(secret, 'UTF8')) FROM zoneproof.installation;
-			COMMIT`)
-	})
+	return c.beneath(c.Primary(c.shard), `BEGIN;
+		SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;
+		SET ROLE `+config.User+`; `+ddl+`; RESET ROLE;
+		SELECT zoneproof.end_ddl(convert_to(secret, 'UTF8')) FROM zoneproof.installation;
+		COMMIT`)
 }

@@ -11,7 +11,7 @@ BEGIN ATOMIC
 END;
 
 CREATE OR REPLACE FUNCTION zoneproof.is_storing_settings() RETURNS boolean STABLE
-RETURN coalesce(zoneproof.own_current_setting('zoneproof.stores_settings', true) = 'on', false);
+RETURN coalesce(zoneproof.own_current_setting('zoneproof.stores_settings', true) = 'on', false) OR zoneproof.repeats_lost_ddl();
 
 CREATE OR REPLACE FUNCTION zoneproof.lend_settings() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
