@@ -17,7 +17,7 @@ var errPaused = errors.New("the statement has paused")
 // and pause, and then go on one after another.
 func (co *Coordinator) RunPaused(f Fan, rows *footprint.Footprint, whole bool) error {
 	sinks := make(map[int]pgmsg.Sink, len(f.Shards))
-	round, err := (&reader{co, f.Shards, rows, whole, func(shard int) Request {
+	round, err := (&reader{co: co, shards: f.Shards, rows: rows, whole: whole, request: func(shard int) Request {
 		r := f.Request(shard)
 		sinks[shard], r.Sink = r.Sink, new(pgmsg.Answers)
 		return r

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/snapshot"
 	"zoneproof/internal/wire"
 )
@@ -52,7 +53,7 @@ func (s *snapshots) watchTrial(cut *wire.Cut, run func() error) (tried round, er
 // Cut has shards take a global snapshot, with requests that it may make several times. Each must
 // replace the snapshot of the one before, and each shard must get another request afterwards.
 func (s *snapshots) Cut(shards []int, rows *footprint.Footprint, whole bool, request func(shard int) Request) error {
-	_, err := (&reader{s.co, shards, rows, whole, request}).take(false)
+	_, err := (&reader{co: s.co, shards: shards, rows: rows, whole: whole, request: request}).take(false)
 	return err
 }
 
@@ -63,6 +64,19 @@ type reader struct {
 	rows    *footprint.Footprint
 	whole   bool
 	request func(shard int) Request
+	// arrived is that of its first request.
+	arrived time.Time
+}
+
+// shareDeadline gives all of the reader's requests one time to wait in nodes' queues (rule 13). No such
+// wait outlasts that by a second, so a reader that has was waiting for a lock, and gets a new allowance.
+func (r *reader) shareDeadline(t *fleet.Ticket) {
+	if time.Since(r.arrived) > fleet.MaxWait+time.Second {
+		r.arrived = t.Arrived
+	}
+	if r.arrived.Before(t.Arrived) {
+		t.Arrived = r.arrived
+	}
 }
 
 func (r *reader) reading() snapshot.Reading {
@@ -89,7 +103,7 @@ func (r *reader) take(pauses bool) (round, error) {
 // runHeld is Run for a fan that has Held.
 func (s *snapshots) runHeld(f Fan) error {
 	co := s.co
-	bare := &reader{co, f.Shards, f.Held, false, func(shard int) Request {
+	bare := &reader{co: co, shards: f.Shards, rows: f.Held, request: func(shard int) Request {
 		r := f.Request(shard)
 		r.Steps, r.Sink = nil, nil
 		return r
@@ -137,6 +151,7 @@ func (r *reader) ask(cut wire.Cut, atOnce bool) (asked round, err error) {
 	err = r.co.fanOut(r.shards, func() int { return width }, func(shard int) (*exchange, error) {
 		x, err := r.co.exchangeFor(shard, r.request(shard))
 		if err == nil {
+			r.shareDeadline(&x.ticket)
 			x.outOfOrder = x.opens && width > 1
 			x.request.Cut, x.request.Footprint, asked = &cut, *r.rows, append(asked, x)
 		}
