@@ -173,10 +173,12 @@ func (j arrival) sitOutUsual(wait commits.Wait) bool {
 	if j.sitOut(wait, usualCommit-j.commits.Age(j.Request)) {
 		return true
 	}
-	j.server.examining.Lock()
-	defer j.server.examining.Unlock()
+	if !j.awaitExamining(wait) {
+		return wait() == nil
+	}
+	defer func() { <-j.server.examining }()
 	j.commits.Narrow(j.Request, func() (map[string]footprint.Affected, bool) {
-		if !j.mayWait() {
+		if !j.mayWait() || wait() == nil {
 			return nil, false
 		}
 		found, err := withOwn(j.server.own, j.duty, schema.AffectedTables)
@@ -186,6 +188,24 @@ func (j arrival) sitOutUsual(wait commits.Wait) bool {
 		return found, true
 	})
 	return wait() == nil
+}
+
+// awaitExamining reports whether a request has got its turn to read PostgreSQL's locks. It leaves that queue
+// once its own wait is over, or a crowd would go on reading them, one after another, for ever newer parts.
+func (j arrival) awaitExamining(wait commits.Wait) bool {
+	timer := time.NewTimer(commitPatience)
+	defer timer.Stop()
+	for next := wait(); next != nil && j.mayWait(); next = wait() {
+		select {
+		case j.server.examining <- struct{}{}:
+			return true
+		case <-next:
+		case <-j.wake:
+		case <-timer.C:
+			return false
+		}
+	}
+	return false
 }
 
 // endReplyHold answers the call EndReplyHold.

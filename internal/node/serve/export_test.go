@@ -27,3 +27,9 @@ func (s *Server) OccupyOwnConnections() (release func()) {
 func (s *Server) AwaitPlacesFor(patience time.Duration) {
 	s.places.patience, s.places.still = patience, patience
 }
+
+// OccupyExamining keeps requests from reading PostgreSQL's locks until release is called.
+func (s *Server) OccupyExamining() (release func()) {
+	s.examining <- struct{}{}
+	return func() { <-s.examining }
+}
