@@ -16,6 +16,14 @@ A longer queue has 0.5 s to pass, as after a failover. Then the newest get 40001
 
 **Failed attempts.** Refusing only newcomers left the first burst in the queue, whose last waited 24 s. A deadline that ended with the siege left half of them, and one that began at the row came on top of a joining stream's 9 s.
 
-**Cost.** The refusal comes after the buyer's first statement, so clients that retry soon use cores that the row's holder needs.
+**Cost.** The refusal comes after the buyer's first statement, so clients that retry soon use cores that the row's holder needs. And buyers from other shards, whose commits are slower, now get their share of the row.
+One run each, with the cluster on three busy cores:
+
+| Buyers retry after | Other keys' checkouts in 20 s, before; after | Their longest | The hot row's longest statement | Its sales a second |
+|---|---|---|---|---|
+| 0.5 s | 48; 1,272 | 7.0; 3.4 s | 24.5; 8.9 s | 39; 11 |
+| 4 s | 298; 1,992 | 6.3; 0.2 s | 24.1; 8.2 s | 42; 32 |
+
+Under one in a hundred of the other checkouts is [still refused by its router](busier-shard-is-refused.md), so the tester's script does not yet pass.
 
 **Tests.** `TestARowThatIsReachedUnderOtherKeysLeavesBackendsToOthers`, `TestAKeysQueueHoldsFewBackendsOfOtherShards`, `TestARowsQueueKeepsItsOrderWhileItsHolderIsPrepared`, `TestASlowRowUnderSiegeAnswersInTime` and `TestATurnGoesByItsStatementsKey`.

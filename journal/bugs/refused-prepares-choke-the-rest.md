@@ -21,4 +21,4 @@ A higher `max_prepared_transactions` was not tried. It would only lengthen the q
 **Cost.** A waiting part keeps its backend and its rows' locks. The keyed checkout takes no place. PostgreSQL's refusal remains for a part that is prepared by its first request.
 
 **Tests.** `TestPreparesPastTheLimitWaitTheirTurn`, `TestARefusedPrepareIsFinishedWithoutPostgreSQL`, `TestOwnWorkGetsAllItsTimeAfterAQueue` and `TestACrowdThatCommitsAcrossShardsWaitsForRoomToPrepare`.
-The tester's script, with the cluster on three busy cores, sold 15 a second from 0.4.0 beside 94 in calm. It now sells 71 beside 118, with no 08007.
+The tester's script, with the cluster on three busy cores, sold 15 a second from 0.4.0 beside 94 in calm. It now sells 71 beside 118, with no 08007. On four cores it sells 130 beside 156.

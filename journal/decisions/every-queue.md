@@ -17,7 +17,8 @@ A router looks for clients that have left every 100 ms, and abandons their strea
 | Router | A decision and its finish | The nodes' places to prepare | 9.5 s, then in the background | Must go on | Constant |
 | Link | The socket | 512 MiB | The link's silence | **Still sent** | Constant |
 | Node | A commit across shards, or a move's hold | The routers' clients | About 2 s | Dropped | A scan of the prepared parts |
-| Node | One look at those parts' locks | The same | **Only the look's** | Skipped at its turn | Constant |
+| Node | [One look at those parts' locks](../bugs/reads-across-shards-outlast-ten-seconds.md) | The same | 9 s | Dropped | Constant |
+| Node | A router's search for a deadlock, twice a second for each transaction that waits across shards | 65,536 calls on each link | The link's | **Still runs** | **A list of all the node's streams** |
 | Node | A group of reads | 4,096 in each lane | **Only the group's, of 0.5 s and 1 s** | **Still runs** | A copy of the lane for each 64 |
 | Node | [A backend](../bugs/scheduler-costs-the-square-of-its-waiters.md) | 32,768, and 256 MiB | 9 s | Dropped | Logarithmic. A lock's timeout scans its key's waiters |
 | Node | [A turn at a row](../bugs/hot-row-under-other-keys.md) | Half of the backends | 0.5 s with no progress | Released | A scan of the backends |
@@ -32,7 +33,8 @@ A router looks for clients that have left every 100 ms, and abandons their strea
 
 1. **The six own connections serve everything in one order.** Decisions and finishes wait behind the checks that follow clients' errors, and each takes two or three round trips of a process that may be 50 ms late.
    With 5,000 connections on three cores, of which a host withheld 40%, commits across shards took up to 12.8 s. Finishing first, and in one round trip, is the next step.
-2. **A full queue for backends refuses late.** Only a key's own queue is refused at once, so past capacity others wait their 9 s.
-3. The rest of the bold entries are bounded, and cost little for each.
+2. **A full queue for backends refuses late.** Only a key's own queue is refused at once, so past capacity others wait their 9 s, and [have no time left to run](../bugs/reads-across-shards-outlast-ten-seconds.md).
+3. **The searches for deadlocks** took a sixth of an overloaded node's time. Concurrent ones could share one list.
+4. The rest of the bold entries are bounded, and cost little for each.
 
 To trace the next long wait, a router now [logs each request over 10 s](../../docs/monitoring.md#logs) with what it waited for. That is how the 12.8 s were placed.
