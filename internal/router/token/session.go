@@ -15,6 +15,11 @@ type Session struct {
 	changed, grown bool
 	// before is the token as it was before this transaction's RESET, if any.
 	before *Token
+	// resets counts those, and resetLocally says that the last one ends with the transaction.
+	resets       int
+	resetLocally bool
+	// read has what the transaction has read of primaries, apart from saw.
+	read []reading
 	// saw lists the shards whose primaries the transaction has read in order to write, and applied says that it has committed a write.
 	saw     []int
 	applied bool
@@ -23,6 +28,11 @@ type Session struct {
 	// sights outlast a RESET.
 	sights      sights
 	sightsDoubt *doubt
+}
+
+type reading struct {
+	shard   int
+	durable wal.LSN
 }
 
 // NewSession returns one with an empty token.
@@ -42,25 +52,36 @@ func (t *Session) meet() {
 	}
 }
 
-// Reset empties the token.
-func (t *Session) Reset() {
+// Reset empties the token. Local says that this is for the rest of the transaction.
+func (t *Session) Reset(local bool) {
 	if t.before == nil {
 		t.before = new(Token)
 	}
 	t.before.take(&t.token)
-	t.token, t.changed = Token{}, true
+	t.token, t.changed, t.resets, t.resetLocally = Token{}, true, t.resets+1, local
 }
 
-// End follows a transaction, and undoes a RESET that did not commit. No rollback makes a token smaller.
-func (t *Session) End(committed bool) {
-	if t.before != nil && !committed {
+// Save returns what Restore takes.
+func (t *Session) Save() (resets int) { return t.resets }
+
+// Restore undoes a later RESET. It then undoes the transaction's earlier ones too, since a token that is too large is safe.
+func (t *Session) Restore(resets int) {
+	if t.before != nil && t.resets > resets {
 		t.token.Include(t.before)
-		t.changed = true
+		t.before, t.changed = nil, true
+	}
+}
+
+// End follows a transaction, and undoes a RESET that was local or did not commit. No rollback makes a token smaller.
+func (t *Session) End(committed bool) {
+	if !committed || t.resetLocally {
+		t.Restore(0)
 	}
 	if !t.applied {
 		t.meet()
 	}
 	t.before, t.changed, t.grown, t.saw, t.applied = nil, t.changed || t.grown, false, t.saw[:0], false
+	t.resets, t.read = 0, t.read[:0]
 }
 
 // Merge adds a token that the client has given.
@@ -91,6 +112,23 @@ func (t *Session) Saw(shard int, durable wal.LSN, done bool) {
 	if done {
 		t.meet()
 	}
+}
+
+// Read notes what a transaction has read of a primary before it is known to be a writer.
+func (t *Session) Read(shard int, durable wal.LSN) {
+	if i := slices.IndexFunc(t.read, func(r reading) bool { return r.shard == shard }); i >= 0 {
+		t.read[i].durable = max(t.read[i].durable, durable)
+		return
+	}
+	t.read = append(t.read, reading{shard, durable})
+}
+
+// CoverReads says that it has turned out to be one.
+func (t *Session) CoverReads() {
+	for _, r := range t.read {
+		t.Saw(r.shard, r.durable, false)
+	}
+	t.read = t.read[:0]
 }
 
 // Settled reports whether every fresh replica has all that the token covers.

@@ -28,6 +28,8 @@ type savepoint struct {
 	constraintModes int
 	// channels counts the older LISTEN and UNLISTEN statements.
 	channels int
+	// resets counts the older ones of the token.
+	resets int
 	// settings counts those that this savepoint and the earlier ones keep a copy of.
 	settings int
 }
@@ -59,7 +61,7 @@ func (co *Coordinator) Tentatively(work func(undo func() error) error) error {
 func (co *Coordinator) pushSavepoint(name string) error {
 	tx := &co.Tx
 	point := savepoint{
-		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog, channels: len(tx.channels),
+		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog, channels: len(tx.channels), resets: co.token.Save(),
 		saved: co.Config.Save(), portals: co.portals.Serial(), deferred: tx.spanning.deferred, constraintModes: len(tx.spanning.modes),
 	}
 	last := co.lastSavepoint()
@@ -94,6 +96,7 @@ func (s *State) restore(point savepoint) {
 	s.Tx.modes, s.Tx.catalog = point.modes, point.catalog
 	s.Tx.channels = s.Tx.channels[:point.channels]
 	s.Config.Restore(point.saved)
+	s.token.Restore(point.resets)
 }
 
 func (tx *transaction) findSavepoint(statement, name string) (int, error) {

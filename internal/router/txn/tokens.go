@@ -18,11 +18,18 @@ var errReplicaOutgrown = fmt.Errorf("%w: the session now needs more than its rep
 // A retry learns in that way, as from 23505, that its first attempt was applied.
 // Plain reads are left out, or a token would name every shard and change with each one.
 func (x *exchange) coverSeen(reply *wire.Reply) {
-	if x.part.stream.OnReplica() || !x.mayWrite() {
-		return
+	co, p := x.co, x.part
+	switch {
+	case p.stream.OnReplica():
+	case x.mayWrite():
+		// Even a transaction that goes on to commit other writes may have taken a failure, or a count of zero, for that.
+		co.token.Saw(p.shard, reply.Durable, reply.Outcome == wire.Failed || x.has(wire.Writes) && changedNothing(reply.Data))
+	case co.Tx.part(p.shard) == p:
+		co.token.Read(p.shard, reply.Durable)
 	}
-	// Even a transaction that goes on to commit other writes may have taken a failure, or a count of zero, for that.
-	x.co.token.Saw(x.part.shard, reply.Durable, reply.Outcome == wire.Failed || x.has(wire.Writes) && changedNothing(reply.Data))
+	if co.Tx.mayWrite && !co.readOnlyForGood() {
+		co.token.CoverReads()
+	}
 }
 
 func changedNothing(output []byte) bool {

@@ -50,6 +50,37 @@ func TestAReplicaShowsAllThatASessionKnows(t *testing.T) {
 		})
 	}
 
+	for _, write := range []string{
+		"INSERT INTO orders SELECT K1, v FROM tickets WHERE k = K2 ON CONFLICT (k) DO UPDATE SET v = excluded.v",
+		"UPDATE orders SET v = (SELECT v FROM tickets WHERE k = K2) WHERE k = K1",
+		"SELECT v FROM tickets WHERE k = K2; UPDATE orders SET v = 1 WHERE k = K1",
+	} {
+		s.scene("what was read for "+write, func(s *stage) {
+			s.must("UPDATE tickets SET v = 0")
+			replicas := s.Replicas(2)
+			writer, reader := s.connect(0), s.fresh(replicas[0], 2)
+			s.lag(replicas...)
+			s.must("UPDATE tickets SET v = 1 WHERE k = K2")
+			reader.do("SET zoneproof.token = '" + writer.do(write, "SHOW zoneproof.token") + "'")
+			require.Equal(s.t, "1", reader.do("SELECT v FROM tickets WHERE k = K2"))
+		})
+	}
+
+	for _, undone := range []string{
+		"SAVEPOINT a; RESET zoneproof.token; ROLLBACK TO a", "SAVEPOINT a; RESET ALL; ROLLBACK TO a",
+		"SET LOCAL zoneproof.token TO DEFAULT", "SELECT set_config('zoneproof.token', NULL, true)",
+	} {
+		s.scene("its write after "+undone, func(s *stage) {
+			s.must("UPDATE tickets SET v = 0")
+			replicas := s.Replicas(1)
+			writer, reader := s.connect(0), s.fresh(replicas[0], 1)
+			s.lag(replicas...)
+			reader.do("SET zoneproof.token = '" + writer.do("UPDATE tickets SET v = 1 WHERE k = K1", "BEGIN", undone, "COMMIT", "SHOW zoneproof.token") + "'")
+			require.Equal(s.t, "1", reader.do("SELECT v FROM tickets WHERE k = K1"))
+			require.Equal(s.t, s.connect(0).do("SHOW zoneproof.token"), writer.do("BEGIN; RESET zoneproof.token; SAVEPOINT a; ROLLBACK TO a; COMMIT", "SHOW zoneproof.token"))
+		})
+	}
+
 	s.scene("an index that it has dropped", func(s *stage) {
 		s.must("CREATE INDEX by_v ON tickets (v)")
 		replicas := s.Replicas(0)

@@ -332,7 +332,7 @@ func (st *Session) refuseReset(shard int, change plan.SettingChange, value strin
 func (st *Session) Reset(name string, local bool) error {
 	switch {
 	case name == setting.Token:
-		st.token.Reset()
+		st.token.Reset(local)
 		return nil
 	case name == "session_authorization": // which never changes, but resets the role with it
 		name = setting.Role
@@ -373,7 +373,7 @@ func (st *Session) ResetAll() error {
 		}
 	}
 	st.session, st.current = st.startupWithRoleOf(st.session), st.startupWithRoleOf(st.current)
-	st.token.Reset()
+	st.token.Reset(false)
 	return nil
 }
 
