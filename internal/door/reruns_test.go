@@ -69,6 +69,17 @@ func testOwnLocks(t *testing.T, r *rig) {
 		assert.Equal(t, "a", session.value(poll))
 	})
 
+	t.Run("of a block that has only read", func(t *testing.T) {
+		session := r.connect(t, r.url)
+		session.ask("SET zoneproof.idle_lock_timeout = 0")
+		session.ask("BEGIN; SELECT FROM t WHERE k = 1")
+		r.abandonWhen(t, answered)
+		require.Equal(t, "40001 [E]", session.ask("SELECT FROM t WHERE k = 1"))
+		session.ask("ROLLBACK; BEGIN")
+		assert.Equal(t, "LOCK TABLE [T]", session.ask("LOCK t NOWAIT"))
+		session.ask("ROLLBACK")
+	})
+
 	t.Run("behind a read", func(t *testing.T) {
 		session := r.connect(t, r.url)
 		session.ask("SET zoneproof.idle_lock_timeout = 0")

@@ -9,7 +9,7 @@ It judges the same cuts against the same exact positions.
 
 **`TestSessionsMove/its_own_locks`** got 55P03 once, for `LOCK t NOWAIT`. It runs just after `bulk`, which leaves 6,144 new rows in that table, and so invites autovacuum.
 Any PostgreSQL fails that statement beside a vacuum or an analysis. The table now has autovacuum off, which our own analysis after a failover heeds too.
-**That cause is likely, and not proved:** the failure never came back in 28 runs and 900 loops. The other candidate is a [read lock that a moved session has left](rerun-met-its-own-locks.md).
+**That cause is likely, and not proved:** the failure never came back in 28 runs and 900 loops. The other candidate is a [read lock that a moved session had left](rerun-met-its-own-locks.md), which was a real bug, and is fixed.
 
 **`TestNoQueryReadsAStalePage`, `TestNoWriteSpreadsAPageOfAnIndexThatDiffers` and `TestKeyDrawnBehindALockThatAFailoverFrees`** skipped themselves when a failover came at the wrong moment,
 and so could pass with nothing judged. `devtest.Stage` now stages such a case again, on a new cluster, and fails if it never can. It repeats no try that has failed.

@@ -8,6 +8,9 @@
 
 **Fix.** Once a stream may hold a lock, each request that leaves it open has a tag. A request that may lock waits until its own shard has ended the earlier routers' streams. The door keeps their seeds until all shards have, for a third router.
 
+Release 0.4.0 still missed a block that had only read, though that keeps its tables' `ACCESS SHARE` locks. An independent tester showed it: the client's retry of `LOCK ... NOWAIT` got 55P03.
+Now every stream that stays open on a primary has a tag. A read still waits for no eviction, since it can neither skip a lock nor fail for one.
+
 **Wrong guess.** It was held that to wait is to wait for every shard's failover. Only the shard that the request goes to matters, and that needs a primary anyway.
 
 **Cost.** A moved session's first write on a shard may wait for one more call.

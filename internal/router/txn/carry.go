@@ -148,7 +148,7 @@ func (c *Carried) beforeSend(x *exchange) error {
 	}
 	c.used = true
 	var learned time.Time
-	if writes {
+	if writes || x.request.End == wire.Stay && !p.stream.OnReplica() { // a read keeps its tables' locks too
 		c.claimed, learned = true, p.stream.Claim(c.claim, uint8(x.owed))
 	}
 	if !writes || x.request.End != wire.Commit {
