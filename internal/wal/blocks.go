@@ -60,6 +60,12 @@ type Block struct {
 // Parse appends the record's blocks to a slice, and returns its main data too. If the
 // Scanner has kept only the start of the record, the blocks may lack their contents.
 func (r *Record) Parse(blocks []Block) (_ []Block, main []byte) {
+	blocks, main, _ = r.parse(blocks)
+	return blocks, main
+}
+
+// parse also gives the transaction's id, if this is a subtransaction's first record.
+func (r *Record) parse(blocks []Block) (_ []Block, main []byte, top uint32) {
 	const (
 		forkMask, hasImage, anew, sameFile = 0x0F, 0x10, 0x40, 0x80
 		hasHole                            = 0x01
@@ -71,7 +77,7 @@ func (r *Record) Parse(blocks []Block) (_ []Block, main []byte) {
 	for len(f.rest) > 0 && len(r.body)-len(f.rest)+payload < int(r.length) {
 		switch id := f.number(1); id {
 		case topLevelXID:
-			f.take(4)
+			top = uint32(f.number(4))
 		case origin:
 			f.take(2)
 		case dataLong:
@@ -100,7 +106,7 @@ func (r *Record) Parse(blocks []Block) (_ []Block, main []byte) {
 	for i := first; i < len(blocks); i++ {
 		blocks[i].image, blocks[i].Data = f.take(blocks[i].imageBytes), f.take(blocks[i].dataBytes)
 	}
-	return blocks, f.rest
+	return blocks, f.rest, top
 }
 
 // Resize reports whether the record makes a relation or truncates it, and how many pages are then left.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -88,4 +89,16 @@ func (f *Follower) Close() {
 		_ = f.file.Close() // it was only read
 	}
 	f.file, f.segment = nil, Position{}
+}
+
+// Visit shows whole records up to the end of one that is on disk, until visit returns false.
+func (d Dir) Visit(ctx context.Context, from Position, to LSN, visit func(*Record) bool) error {
+	follower, end := d.Follow(from), Position{Epoch: from.Epoch, LSN: to}
+	defer follower.Close()
+	for more := true; more && follower.Behind(end) && ctx.Err() == nil; {
+		if err := follower.Step(end, func(record *Record, _ Epoch) { more = more && visit(record) }); err != nil {
+			return fmt.Errorf("read the WAL from %s: %w", from.LSN, err)
+		}
+	}
+	return ctx.Err()
 }

@@ -20,15 +20,32 @@ that transaction whole. A replica that moves its slot now decodes nothing at all
 
 **Cost.** A decoder that starts reads its WAL once more.
 
-**Still open.** A walsender that is already running meets the delete before the node can. So each such transaction costs one crash of the primary's PostgreSQL, and a failover. A consumer that
-had got some lines of that very transaction may then get 22023. The cure is one check for null in PostgreSQL. These ways around it were weighed by reading its source, and none was built:
+## The crash
+
+A walsender that is already running meets the delete before the node can. So in release 0.4.0 each such transaction crashed the primary, and any role that could make a table could do so at will,
+as an independent tester of access showed.
+
+**Fix** (`serve/tangles.go`). The walsender crashes only at the commit, so the node refuses that with 0A000. It reads the transaction's own WAL first, with the decoder's search (`wal.Tangles`),
+and again after deferred triggers, where the commit stops as it does for entries. `suspect_tangle` spares a transaction that has deleted nothing, or has written no table with such an index.
+
+An index that is built concurrently takes rows before the catalog's version rises, and stays if the build fails. So a node also suspects while it builds one with an expression, a condition
+or another method than B-tree, and its upkeep looks for such indexes.
+
+**Cost.** Nothing while no index runs users' code, but for that poll, and for one more call in each commit during such a build. Otherwise each writer makes that call, which reads `pg_locks`.
+A suspect also waits for a local flush, and for a reading of the shard's WAL since it began. A transaction that drops an index is always a suspect.
+
+**Not covered.** The node decides before the commit whether to stop it. A deferred trigger that runs for as long as it takes to build a shard's first such index concurrently could then use that index.
+The decoder still passes over that transaction, after one crash.
+
+The true cure is one check for null in PostgreSQL. These ways around it were weighed, and none was built:
 
 | Option | Why not |
 |---|---|
+| Refuse an upsert whose index has code that may write | Dynamic SQL, `search_path` or a later `CREATE OR REPLACE` hides the write |
 | Refuse a delete while its backend holds a `spectoken` lock | It takes a trigger on every table, which reads `pg_locks` |
 | Compare counts of deletes around each insert into such a table | PostgreSQL counts them by table, so each row would read every table's count |
 | Hold the walsender behind the node's search, with `synchronized_standby_slots` | Every shard would have to move a slot for each batch of lines, and a replica that decodes ignores the setting |
 | Decode by SQL while such an index exists | Each call starts again at the slot, and the walsender can meet the delete before the node hears of the index |
 
 **Tests.** `TestAWriteInsideAnUpsertHoldsUpNothing`, `TestOnlyATangledDeleteIsPassedOver`, `TestTheStreamOutlastsATransactionThatCrashesItsWalsender`.
-`TestATangledDeleteCrashesNoWalsender` shows what is open.
+`TestATangledDeleteCrashesNoWalsender`, `TestAnUnannouncedIndexCannotTangle` and `TestOnlyASuspectHasItsWALRead` test the refusal.

@@ -189,11 +189,12 @@ func TestTheStreamOutlastsATransactionThatCrashesItsWalsender(t *testing.T) {
 	s.exec("INSERT INTO victims VALUES (1)")
 	s.write(10)
 	s.awaitLogs(1, nodes...)
-	// With its walsender stopped, the primary confirms the transaction. Its heir is the first to decode it.
+	// The transaction goes around the node, which would refuse it, as that of release 0.4.0 did not.
+	// The primary's heir is the first to decode it.
 	old := s.Primary(0)
 	s.stopWalsender()
 	s.write(10)
-	s.exec("INSERT INTO notes SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 500) g ON CONFLICT DO NOTHING")
+	s.onPrimary("INSERT INTO public.notes SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 500) g ON CONFLICT DO NOTHING")
 	s.write(10)
 	s.Kill(old.Name)
 	heir := s.PrimaryAfter(0, old.Epoch)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -49,7 +48,7 @@ func (d *Decoder) enter(ctx context.Context, c *commit) error {
 	return d.awaitCommit(ctx)
 }
 
-// hazard is a tangled transaction that has deleted, and that no walsender may therefore begin to decode.
+// hazard is one of [wal.Tangles], which no walsender may begin to decode. Nodes refuse to commit those, but release 0.4.0 did not.
 type hazard struct {
 	*commit
 	// after is the end of the record before its commit.
@@ -60,57 +59,17 @@ var errHazard = errors.New("it deleted a row in the midst of an INSERT ON CONFLI
 
 // findHazard returns the first that a walsender would meet, or nil. It leaves WAL that is unreadable for that one to report.
 func (w WAL) findHazard(ctx context.Context, f *footing, end wal.LSN) (found *hazard) {
-	const (
-		operationMask, insert, remove, confirm = 0x70, 0x00, 0x10, 0x50
-		insertFlagsAt, speculative             = 2, 1 << 2
-		removeFlagsAt, withdraws               = 7, 1 << 3
-	)
-	// Only a commit tells which subtransactions belong together.
-	inserting, deletedMeanwhile, after := xidSet{}, map[uint32]xidSet{}, f.restart
-	var blocks []wal.Block
-	flags := func(record *wal.Record, at int) byte {
-		var main []byte
-		if blocks, main = record.Parse(blocks[:0]); at < len(main) {
-			return main[at]
-		}
-		return 0
-	}
+	var tangles wal.Tangles
+	after := f.restart
 	_ = w.scan(ctx, f.restart, end, func(record *wal.Record) bool {
-		manager, operation := record.Kind()
-		switch xid, operation := record.XID(), operation&operationMask; {
-		case manager == wal.ManagerTransaction && len(inserting)+len(deletedMeanwhile) > 0:
-			if c := asCommit(record); c != nil && c.start >= f.start && c.includesPair(deletedMeanwhile) {
-				found = &hazard{commit: c, after: after}
-			}
-			record.Ended(func(xid uint32, _ bool) {
-				delete(inserting, xid)
-				delete(deletedMeanwhile, xid)
-			})
-		case manager != wal.ManagerHeap:
-		case operation == insert && flags(record, insertFlagsAt)&speculative != 0:
-			inserting[xid] = true
-		case operation == confirm || operation == remove && flags(record, removeFlagsAt)&withdraws != 0:
-			delete(inserting, xid)
-		case operation == remove:
-			for inserter := range inserting {
-				if deletedMeanwhile[inserter] == nil {
-					deletedMeanwhile[inserter] = xidSet{}
-				}
-				deletedMeanwhile[inserter][xid] = true
-			}
+		if c := asCommit(record); c != nil && c.start >= f.start && tangles.Among(c.xids) {
+			found = &hazard{commit: c, after: after}
 		}
+		tangles.Show(record)
 		after = record.End
 		return found == nil
 	})
 	return found
-}
-
-type xidSet map[uint32]bool
-
-func (c *commit) includesPair(pairs map[uint32]xidSet) bool {
-	return slices.ContainsFunc(c.xids, func(first uint32) bool {
-		return pairs[first] != nil && slices.ContainsFunc(c.xids, func(second uint32) bool { return pairs[first][second] })
-	})
 }
 
 // hazardOrdinal is past any line that a walsender sent of the transaction before it crashed. Not every seat has those.

@@ -1,19 +1,10 @@
 package decode_test
 
 import (
-	"errors"
-	"math"
 	"slices"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/changes"
-	"zoneproof/internal/changes/decode"
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/wal"
 )
 
 const longValue = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 500) g)"
@@ -58,28 +49,4 @@ func TestOnlyATangledDeleteIsPassedOver(t *testing.T) {
 	require.Equal(t, slices.Concat([]string{
 		`insert public.wide {"k":1,"v":null} {"k":1,"v":null}`, `delete public.wide {"k":0,"v":null} null`, `delete public.wide {"k":1,"v":null} null`,
 	}, omitted, []string{`insert public.wide {"k":2,"v":null} {"k":2,"v":null}`}, omitted), brief(s.read()))
-}
-
-func TestATangledDeleteCrashesNoWalsender(t *testing.T) {
-	s := startShard(t)
-	s.tangle("DELETE FROM public.wide")
-	require.NoError(t, s.try("INSERT INTO bare VALUES (1)"))
-	s.flushed()
-	// The first line shows that the walsender runs.
-	var once sync.Once
-	decoder, err := decode.Open(t.Context(), decode.Config{
-		Connect: s.Connect, WAL: s.wal(), From: s.tip,
-		Durable: func() wal.LSN { return math.MaxInt64 }, Pace: func() time.Duration { return 0 },
-		Emit: func(changes.Block) error {
-			once.Do(func() { // a crash may come before the answer
-				_ = s.run("SET synchronous_commit = local", "INSERT INTO notes VALUES (1, "+longValue+") ON CONFLICT DO NOTHING")
-			})
-			return nil
-		},
-	})
-	require.NoError(t, err)
-	if err = decoder.Run(t.Context()); errors.Is(err, decode.ErrOmitted) {
-		err = nil
-	}
-	knownbug.Expect(t, "write-inside-an-upsert-stops-the-stream", err, "read from the walsender")
 }

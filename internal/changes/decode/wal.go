@@ -2,7 +2,6 @@ package decode
 
 import (
 	"context"
-	"fmt"
 
 	"zoneproof/internal/wal"
 )
@@ -32,16 +31,8 @@ func asCommit(record *wal.Record) *commit {
 // walEndSQL gives how far a walsender can read, as a number.
 const walEndSQL = "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'"
 
-// scan visits the records between the ends of two, until visit returns false. The later end must be on disk.
 func (w WAL) scan(ctx context.Context, from, to wal.LSN, visit func(*wal.Record) bool) error {
-	follower, end := w.Dir.Follow(wal.Position{Epoch: w.Epoch, LSN: from}), wal.Position{Epoch: w.Epoch, LSN: to}
-	defer follower.Close()
-	for more := true; more && follower.Behind(end) && ctx.Err() == nil; {
-		if err := follower.Step(end, func(record *wal.Record, _ wal.Epoch) { more = more && visit(record) }); err != nil {
-			return fmt.Errorf("read the WAL from %s: %w", from, err)
-		}
-	}
-	return ctx.Err()
+	return w.Dir.Visit(ctx, wal.Position{Epoch: w.Epoch, LSN: from}, to, visit)
 }
 
 func (w WAL) appendCommits(ctx context.Context, commits []*commit, from, to wal.LSN) ([]*commit, error) {

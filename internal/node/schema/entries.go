@@ -50,10 +50,12 @@ func AwaitsEntries(notice *pgproto3.ErrorResponse) bool {
 		strings.HasPrefix(notice.Where, "PL/pgSQL function zoneproof.check_after_triggers() line ")
 }
 
-// Indexing is what a node must know of global indexes before it commits.
+// Indexing is what a node must know of indexes before it commits.
 type Indexing struct {
-	// Exists says that there is one, or a foreign key that spans shards (rule 37), and Deferred that a user's trigger can also run at a commit.
+	// Exists says that there is a global one, or a foreign key that spans shards (rule 37), and Deferred that a user's trigger can also run at a commit.
 	Exists, Deferred bool
+	// RunsCode is what HasCodeIndex says of the shard's own indexes.
+	RunsCode bool
 }
 
 // ReadIndexing works on a standby too, and on release 0.2.0's data.
@@ -64,7 +66,8 @@ func ReadIndexing(ctx context.Context, conn *pgconn.PgConn) (Indexing, error) {
 	if err != nil {
 		return Indexing{}, fmt.Errorf("look for global indexes: %w", err)
 	}
-	return Indexing{Exists: string(rows[0][0]) == "t", Deferred: string(rows[0][1]) == "t"}, nil
+	runsCode, err := HasCodeIndex(ctx, conn)
+	return Indexing{Exists: string(rows[0][0]) == "t", Deferred: string(rows[0][1]) == "t", RunsCode: runsCode}, err
 }
 
 // array is the text of one.

@@ -29,6 +29,8 @@ type catalogs struct {
 
 	reading  *semaphore.Weighted
 	readings readings
+
+	codeIndexes codeIndexes
 }
 
 // readings are a node's last of the catalog. Only the holder of catalogs.reading uses them.

@@ -53,7 +53,7 @@ func (j *job) indexing() schema.Indexing {
 	if judge := j.server.judges.current.Load(); judge != nil && judge.catalog == j.Catalog && j.catalog == j.Catalog && !j.changedDDL {
 		return judge.indexing
 	}
-	return schema.Indexing{Exists: true, Deferred: true}
+	return schema.Indexing{Exists: true, Deferred: true, RunsCode: true}
 }
 
 // finishWrites runs the steps that are queued, and learns whether the commit itself could need an entry.
@@ -70,12 +70,13 @@ func (j *job) finishWrites() {
 		j.exchange(stepPart)
 	}
 	j.checkDrawn()
+	j.suspectTangle()
 }
 
 // endWithEntries ends a transaction whose steps have run, once it has their entries.
 func (j *job) endWithEntries(end func()) {
 	switch {
-	case !j.ok() || !j.secureEntries():
+	case !j.ok() || !j.mayCommit():
 	case j.awaitsEntries:
 		commitLock(j).shutFor(end)
 	default:
@@ -84,7 +85,12 @@ func (j *job) endWithEntries(end func()) {
 }
 
 // releaseCommit follows the notice by which a commit says that all its triggers have run.
-func (j answers) releaseCommit() { commitLock(j.job).open(j.secureEntries()) }
+func (j answers) releaseCommit() { commitLock(j.job).open(j.mayCommit()) }
+
+func (j *job) mayCommit() bool {
+	j.refuseTangled()
+	return j.ok() && j.secureEntries()
+}
 
 func commitLock(j *job) pauseLock { return pauseLock{j, schema.CommitPause(j.backend.PID())} }
 

@@ -190,6 +190,11 @@ func (s *seat) Messages(ctx context.Context, from, to wal.LSN, prefix string, yi
 	return wal.Dir(s.pg.Data.WALDir()).Messages(ctx, pgtest.Epoch, from, to, prefix, yield)
 }
 
+func (s *seat) Tangled(ctx context.Context, from, to wal.LSN, xid uint32) (bool, error) {
+	s.scans.Add(1)
+	return wal.Dir(s.pg.Data.WALDir()).Tangled(ctx, pgtest.Epoch, from, to, xid)
+}
+
 func (s *seat) Await(ctx context.Context, lsn wal.LSN) error {
 	if lsn <= s.Durable() {
 		return nil

@@ -50,16 +50,25 @@ func (j *job) vetSources(list sourceLister, of string) {
 	if !j.ok() || s.config.VetSource == nil || j.onReplica() {
 		return
 	}
-	ctx, cancel := context.WithCancel(d.Postgres)
-	defer cancel()
-	verdict := make(chan error)
-	go func() {
+	err := j.heeding(func(ctx context.Context) error {
 		sources, err := withOwnUntil(ctx, s.own, d, func(ctx context.Context, conn *pgconn.PgConn) ([]schema.Source, error) { return list(ctx, conn, of) })
 		for i := 0; i < len(sources) && err == nil; i++ {
 			err = s.config.VetSource(ctx, sources[i].Path, sources[i].Pages)
 		}
-		verdict <- err
-	}()
+		return err
+	})
+	if err != nil && j.ok() {
+		s.config.Log.Warn("refusing a statement whose table has not passed a scrub", "err", err)
+		j.refuse(wire.Aborted, "a table that the statement reads has not passed a scrub of the primary's disk")
+	}
+}
+
+// heeding runs long work of the node's own, which a cancel or an abort of the job ends.
+func (j *job) heeding(work func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(j.duty.Postgres)
+	defer cancel()
+	verdict := make(chan error)
+	go func() { verdict <- work(ctx) }()
 	for {
 		if j.heedSignals(); !j.ok() {
 			cancel()
@@ -67,11 +76,7 @@ func (j *job) vetSources(list sourceLister, of string) {
 		select {
 		case <-j.wake:
 		case err := <-verdict:
-			if err != nil && j.ok() {
-				s.config.Log.Warn("refusing a statement whose table has not passed a scrub", "err", err)
-				j.refuse(wire.Aborted, "a table that the statement reads has not passed a scrub of the primary's disk")
-			}
-			return
+			return err
 		}
 	}
 }

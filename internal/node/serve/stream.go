@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/waits"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -54,6 +55,8 @@ type stream struct {
 	resetter   levels.Resetter
 	// tenureAtStart is no later than that of its first snapshot.
 	tenureAtStart owners.Tenure
+	// walAtStart is a position before all that it writes.
+	walAtStart wal.LSN
 	session
 	commits  commits.Stream
 	claim    *commits.Claim // for a place to be prepared in

@@ -35,7 +35,7 @@ func (s *Server) keepUp(ctx context.Context) {
 		var err error
 		if writes.worthPolling() {
 			err = errors.Join(s.resize(now), s.finisher.findOrphans(now), s.maps.pollTenure(now), s.catalogs.pollVersion(ctx, now), s.judges.loadJudge(now), s.steady.prove(s.own, now),
-				s.adviser.pollAdvice(now), s.indexes.pollIndexed(now), s.maps.findMove(now))
+				s.adviser.pollAdvice(now), s.indexes.pollIndexed(now), s.maps.findMove(now), s.catalogs.codeIndexes.poll(s, now))
 		}
 		if s.trimPools(now, writes.busy()); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)
