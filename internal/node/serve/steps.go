@@ -118,8 +118,13 @@ func mayFreeLocks(steps []wire.Step) bool {
 	return false
 }
 
-// prepare returns the name of a step's statement. A Query carries its values in
-// its text, so it would only crowd the cache.
+// isCacheable is false of a Query, which carries its values in its text, and so would only crowd the cache.
+// PostgreSQL never describes a statement again that takes no snapshot, though the columns of a FETCH are its cursor's.
+func isCacheable(step *wire.Step) bool {
+	return step.Op != wire.Query && step.Flags&wire.DDL == 0 && (step.Op != wire.Describe || step.Flags&wire.NoSnapshot == 0)
+}
+
+// prepare returns the name of a step's statement.
 func (j queuing) prepare(step *wire.Step) string {
 	if step.Flags&wire.Unkeyed != 0 {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.WatchUnkeyed())
@@ -137,7 +142,7 @@ func (j queuing) prepare(step *wire.Step) string {
 	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{
 		SQL: step.SQL, ParamTypes: step.ParamTypes, Settings: j.settingsID,
-		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted && !j.dynamic,
+		Cache: isCacheable(step) && !j.uncached && !j.distrusted && !j.dynamic,
 	})
 	j.cached += j.backend.Parsed() - parsed
 	if step.Flags&wire.Defines != 0 {
