@@ -325,9 +325,9 @@ func (st *statement) parse(sql string) bool {
 	if err == nil && (len(all) == 0 || all[len(all)-1].text != ";" || all[len(all)-1].depth > 0) {
 		return false
 	}
-	tree, err := pg.Parse(sql)
+	tree, err := pg.Parse(parser.WithoutComments(sql))
 	if err != nil {
-		tree, err = pg.Parse(parser.AsPostgreSQL17(sql))
+		tree, err = pg.Parse(parser.WithoutComments(parser.AsPostgreSQL17(sql)))
 	}
 	if err != nil && strings.HasSuffix(err.Error(), "at end of input") {
 		return false

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/sql/parser"
 )
 
 // Clients take an index that is valid on shard 0 for one that all shards have. Some maintenance makes any
@@ -21,7 +22,7 @@ func (j *job) setAsideUnfinished(sql string) (calls []schema.Call) {
 	add := func(extent schema.Rebuilt, name ...string) {
 		calls = append(calls, j.key.SetAsideUnfinished(extent, quoteName(name...)))
 	}
-	parsed, _ := pg.Parse(sql) // it has no statements if it fails
+	parsed, _ := pg.Parse(parser.WithoutComments(sql)) // it has no statements if it fails
 	for _, raw := range parsed.GetStmts() {
 		switch reindex := raw.GetStmt().GetReindexStmt(); {
 		case hasOption(reindex.GetParams(), "concurrently"): // which passes over invalid indexes

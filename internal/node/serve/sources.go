@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/sql/parser"
 	"zoneproof/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (j *job) vetScans() {
 
 // vetMaintenance comes before a statement that commits as it goes.
 func (j *job) vetMaintenance(sql string) {
-	parsed, _ := pg.Parse(sql) // it has no statements if it fails
+	parsed, _ := pg.Parse(parser.WithoutComments(sql)) // it has no statements if it fails
 	for _, raw := range parsed.GetStmts() {
 		tables, builds := rewrittenBy(raw.GetStmt())
 		reindex, index := raw.GetStmt().GetReindexStmt(), raw.GetStmt().GetIndexStmt()

@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/sql/parser"
 	"zoneproof/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (c *codeIndexes) watchBuild(steps []wire.Step) (done func()) {
 }
 
 func mayIndexByCode(sql string) bool {
-	parsed, _ := pg.Parse(sql) // it has no statements if it fails
+	parsed, _ := pg.Parse(parser.WithoutComments(sql)) // it has no statements if it fails
 	return slices.ContainsFunc(parsed.GetStmts(), func(raw *pg.RawStmt) bool {
 		index := raw.GetStmt().GetIndexStmt()
 		return index != nil && (index.GetWhereClause() != nil || index.GetAccessMethod() != "btree" ||

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	cparser "github.com/pganalyze/pg_query_go/v6/parser"
@@ -19,10 +20,10 @@ const messagesPerLevel = 32
 
 // Statements needs a text that has passed CheckLimits.
 func Statements(sql string) ([]*pg.RawStmt, error) {
-	encoded, err := cparser.ParseToProtobuf(withoutInnerComments(sql))
+	encoded, err := parse(sql)
 	if err != nil {
 		if older := AsPostgreSQL17(sql); older != sql {
-			encoded, err = cparser.ParseToProtobuf(withoutInnerComments(older))
+			encoded, err = parse(older)
 		}
 	}
 	if err != nil {
@@ -35,19 +36,35 @@ func Statements(sql string) ([]*pg.RawStmt, error) {
 	return tree.GetStmts(), nil
 }
 
-// withoutInnerComments blanks the line comments between the pieces of a string,
-// which PostgreSQL allows and this parser doesn't. No byte moves.
-func withoutInnerComments(sql string) string {
-	if !strings.Contains(sql, "--") {
+// parse gives an error's position in the text as it is.
+func parse(sql string) ([]byte, error) {
+	blanked := WithoutComments(sql)
+	encoded, err := cparser.ParseToProtobuf(blanked)
+	if located, ok := errors.AsType[*cparser.Error](err); ok && located.Cursorpos > 0 {
+		located.Cursorpos = utf8.RuneCountInString(sql[:lexer.ByteOffset(blanked, located.Cursorpos-1)]) + 1
+	}
+	return encoded, err
+}
+
+// WithoutComments blanks those that PostgreSQL allows and this parser may not: between the pieces
+// of a string, and beside a word, whose meaning may depend on the next. No byte moves.
+func WithoutComments(sql string) string {
+	if !strings.Contains(sql, "--") && !strings.Contains(sql, "/*") {
 		return sql
 	}
 	text := []byte(sql)
-	l := lexer.Lexer{SQL: sql, Between: func(start, end int) {
+	blank := func(start, end int) {
 		for i := start; i < end; i++ {
 			text[i] = terse.Choose(lexer.IsNewline(text[i]), text[i], ' ')
 		}
-	}}
-	for l.Next().Kind != lexer.End { //nolint:revive // between does the work
+	}
+	l := lexer.Lexer{SQL: sql, Between: blank}
+	for last := l.Next(); last.Kind != lexer.End; {
+		next := l.Next()
+		if last.Kind == lexer.Word || next.Kind == lexer.Word {
+			blank(last.End, next.Start)
+		}
+		last = next
 	}
 	return string(text)
 }
