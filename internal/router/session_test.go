@@ -227,6 +227,17 @@ func testIdleLock(t *testing.T, f fixture) {
 		idler.expect(end, "error 40001", "ready I")
 	}
 	idler.expect("SELECT n FROM t", `["10"]`, `["22"]`, "SELECT 2", "ready I")
+
+	// A change counts on the shards that the transaction already has.
+	const lock, lift = "BEGIN; SELECT FROM t WHERE k = KB FOR UPDATE", "SET LOCAL zoneproof.idle_lock_timeout = 0"
+	idler.must("SET zoneproof.idle_lock_timeout = '1s'")
+	idler.must(lock + "; SELECT FROM t WHERE k = KA; " + lift)
+	other.expect("SET lock_timeout = '2s'; UPDATE t SET n = n WHERE k = KB", "SET", "error 55P03", "ready I")
+	idler.expect("COMMIT", "COMMIT", "ready I")
+
+	idler.must(lock + "; SELECT FROM t WHERE k = KA; SAVEPOINT a; " + lift + "; SELECT FROM t WHERE k = KA; ROLLBACK TO a")
+	other.must("UPDATE t SET n = n WHERE k = KB")
+	idler.expect("COMMIT", "error 40001", "ready I")
 }
 
 func testSlowClient(t *testing.T, f fixture) {

@@ -43,4 +43,6 @@ type Client struct {
 	Idle time.Duration
 	// Stalled says that it has not read for its limit. The stream then counts as idle even if it waits for other shards.
 	Stalled bool
+	// Limit, if set, replaces [Open.IdleLockTimeout]. A node of release 0.4.0 ignores it.
+	Limit *time.Duration
 }

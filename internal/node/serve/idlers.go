@@ -27,6 +27,10 @@ func (i idleness) overdue(limit time.Duration) bool {
 	return i.pid != 0 && (i.stalled || !i.paused && limit > 0 && time.Since(i.since) >= limit)
 }
 
+func (st *stream) idleLimitLocked() time.Duration {
+	return *cmp.Or(st.idleLimit, &st.open.IdleLockTimeout)
+}
+
 func (p *peer) noteClient(client *wire.Client) {
 	st := p.stream(client.Stream)
 	if st == nil {
@@ -34,7 +38,7 @@ func (p *peer) noteClient(client *wire.Client) {
 	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.idle.pid == 0 {
+	if st.idleLimit = cmp.Or(client.Limit, st.idleLimit); st.idle.pid == 0 {
 		return
 	}
 	if st.idle.stalled = client.Stalled; time.Since(st.idle.since) > client.Idle {
@@ -59,7 +63,7 @@ func (s *Server) abortIdlers() error {
 	for _, st := range s.streams() {
 		st.mu.Lock()
 		st.abortIfDeposedLocked() // for a right that came and went unseen by follow
-		if st.idle.overdue(st.open.IdleLockTimeout) {
+		if st.idle.overdue(st.idleLimitLocked()) {
 			overdue[st] = st.idle
 		}
 		st.mu.Unlock()
@@ -87,7 +91,7 @@ func (s *Server) abortIdlers() error {
 		}
 		if st.idle == idle && (blocking[idle.pid] || s.pool.RoomIsWanted() && st.backend.HoldsRoom()) {
 			st.abortLocked(fmt.Sprintf("the transaction was idle for %s while it blocked another (see zoneproof.idle_lock_timeout)",
-				cmp.Or(st.open.IdleLockTimeout, time.Since(idle.since).Round(time.Second))))
+				cmp.Or(st.idleLimitLocked(), time.Since(idle.since).Round(time.Second))))
 		}
 		st.mu.Unlock()
 	}

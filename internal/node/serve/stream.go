@@ -76,6 +76,8 @@ type stream struct {
 	waiter   wire.Waiter       // its transaction, when that last waited
 	resume   *wire.Resume
 	lastTag  wire.Tag // its latest request's
+	// idleLimit is set once the client has changed the one in open.
+	idleLimit *time.Duration
 	outbox
 	timing
 }

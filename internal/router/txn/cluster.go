@@ -54,6 +54,7 @@ type Stream interface {
 	Source() any
 	EndReplyHold(ctx context.Context) wire.HeldReplies
 	TellOfClient(idle time.Duration, stalled bool)
+	LimitIdling(limit time.Duration)
 	Err() error
 	Cancel()
 	Close()

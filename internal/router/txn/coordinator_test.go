@@ -79,6 +79,8 @@ func (s *fakeStream) Since() wal.LSN                            { return 0 }
 
 func (s *fakeStream) TellOfClient(time.Duration, bool) {}
 
+func (s *fakeStream) LimitIdling(time.Duration) {}
+
 func (s *fakeStream) Send(r *wire.Request) error {
 	s.reply.Misrouted = r.Routing.Use != 0 && s.view.Owners.ShardOf(r.Routing.Hashes.First) != s.shard
 	if s.reply.Misrouted {

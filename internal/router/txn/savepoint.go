@@ -95,7 +95,10 @@ func (s *State) lastSavepoint() savepoint {
 func (s *State) restore(point savepoint) {
 	s.Tx.modes, s.Tx.catalog = point.modes, point.catalog
 	s.Tx.channels = s.Tx.channels[:point.channels]
-	s.Config.Restore(point.saved)
+	limit := s.Settings().IdleLockTimeout
+	if s.Config.Restore(point.saved); s.Settings().IdleLockTimeout != limit {
+		s.ShareIdleLimit()
+	}
 	s.token.Restore(point.resets)
 }
 

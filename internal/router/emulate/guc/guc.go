@@ -33,6 +33,8 @@ type Backends interface {
 	Broadcast(sql string) error
 	// ShareSetting gives them all one of our own settings.
 	ShareSetting(name, value string) error
+	// ShareIdleLimit tells the present ones of a change of that setting.
+	ShareIdleLimit()
 	// Owe runs a step that can't fail on each present one, before its next statement.
 	Owe(step wire.Step) error
 	// QueryOn asks the participant on a shard.
@@ -374,6 +376,7 @@ func (st *Session) ResetAll() error {
 	}
 	st.session, st.current = st.startupWithRoleOf(st.session), st.startupWithRoleOf(st.current)
 	st.token.Reset(false)
+	st.backends.ShareIdleLimit()
 	return nil
 }
 
@@ -397,7 +400,10 @@ func (st *Session) adopt(name string, changed *setting.Values, local bool) error
 	default:
 		st.session = st.session.Like(name, changed)
 	}
-	if st.current = changed; setting.IsOwn(name) {
+	if st.current = changed; name == setting.IdleLockTimeout {
+		st.backends.ShareIdleLimit()
+	}
+	if setting.IsOwn(name) {
 		return nil
 	}
 	// A RESET takes no snapshot, however the startup message spelled the value.
