@@ -15,6 +15,7 @@ func TestCodeThatNoRouterHasRead(t *testing.T) {
 		"deferred triggers": testUnreadDeferredTriggers,
 		"deferred keys":     testDeferredKeysUnderDynamicSQL,
 		"cursors":           testUnreadCursors,
+		"cursors' names":    testWhatCodeDoesToCursors,
 		"portals":           testUnreadPortals,
 		"truncation":        testTruncationInCode,
 		"the code of DDL":   testUnreadCodeOfDDL,

@@ -25,7 +25,7 @@ func declare(s *Session, p *portal, _ uint32) error {
 	if err := s.describeStatement(p.statement); err != nil {
 		return err
 	}
-	if err := cmp.Or(cursor.Check(s.Env, p.plan), s.names.admitPortal(name, len(name)+spool.Memory)); err != nil {
+	if err := cmp.Or(cursor.Check(s.Env, p.plan), s.admitCursor(name, len(name)+spool.Memory)); err != nil {
 		return err
 	}
 	s.names.sweepCursors()

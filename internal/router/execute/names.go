@@ -134,11 +134,15 @@ func (n *namespace) admitStatement(name string, bytes int) error {
 	return n.admit(bytes)
 }
 
+func errCursorExists(name string) error {
+	return pgmsg.NewError(pgmsg.CodeDuplicatePortal, "cursor %q already exists", name)
+}
+
 func (n *namespace) admitPortal(name string, bytes int) error {
 	switch {
 	case name == "":
 	case n.portals.get(name) != nil:
-		return pgmsg.NewError(pgmsg.CodeDuplicatePortal, "cursor %q already exists", name)
+		return errCursorExists(name)
 	case n.portals.count() >= maxPortals:
 		return pgmsg.PastLimit("portals and cursors in a session", maxPortals, "Close some.")
 	}

@@ -69,7 +69,7 @@ func (oneShard) enqueue(s *Session, p *portal, maxRows uint32) (err error) {
 	}
 	cursor := p.plan.Name
 	if err == nil && p.plan.Kind == plan.Declare {
-		err = s.names.admitPortal(cursor, len(cursor))
+		err = s.admitCursor(cursor, len(cursor))
 	}
 	if err == nil {
 		err = s.Co.Enqueue(&p.place, step, offset)
@@ -86,10 +86,12 @@ func (oneShard) enqueue(s *Session, p *portal, maxRows uint32) (err error) {
 	case plan.Close:
 		s.setPortal(cursor, nil)
 	}
-	if len(p.plan.Settings) == 0 {
-		return nil
+	if changes := s.Tx.ChangesOf(p.plan); len(changes) > 0 {
+		if err := s.Co.ReadBack(p.place.Shard, changes); err != nil {
+			return err
+		}
 	}
-	return s.Co.ReadBack(p.place.Shard, p.plan.Settings)
+	return s.followCursors(p)
 }
 
 // again is the place for a further step on a portal. One that has reached its

@@ -306,6 +306,9 @@ func (f *frame) codeStatement(a *analysis, node *pg.Node, n *confine.Namespace) 
 		}
 		a.Add(effect.OpensCursor)
 		a.query(stmt.GetQuery(), n)
+		for i := range a.Settings {
+			a.Settings[i].Late = true
+		}
 	case *pg.VariableSetStmt:
 		a.changeSetting(SettingChange{Name: terse.Choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), Local: stmt.GetIsLocal()})
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:

@@ -91,12 +91,18 @@ func (p *Plan) CopyLocks() CopyLocks {
 
 // cursorQuery reads the query of a cursor, whose rows may be fetched after the statement has ended.
 func (f *frame) cursorQuery(query lexer.Phrase) {
-	wrote := f.Has(effect.WritesCopies)
+	wrote, changes := f.Has(effect.WritesCopies), f.Settings
 	f.Remove(effect.WritesCopies)
+	f.Settings = nil
 	if f.query(query); f.Has(effect.WritesCopies) {
 		f.Refusal = cmp.Or(f.Refusal, errCopiesApart)
 	}
 	f.AddIf(wrote, effect.WritesCopies)
+	f.Settings, changes = changes, f.Settings
+	for _, change := range changes {
+		change.Late = true
+		f.AddSetting(change)
+	}
 }
 
 // noteCascade follows the analysis of the code that a write of a reference table passes on to a sharded table.

@@ -13,8 +13,8 @@ func (s *State) Settings() *setting.Values { return s.Config.Current() }
 func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 	step := co.pipeline.steps[len(co.pipeline.steps)-1]
 	defined, err := co.Config.ReadBack(shard, changes)
-	// If no branch that sets a new name was taken, the backend can serve other sessions after all.
-	if err == nil && !defined && step.Flags&wire.Defines != 0 && step.MaxRows == 0 {
+	// If no branch that sets a new name was taken, the backend can serve other sessions after all. A cursor may yet take one.
+	if err == nil && !defined && step.Flags&wire.Defines != 0 && step.MaxRows == 0 && co.Tx.cursors.settings == nil {
 		spare, p := wire.QuietStep("SHOW server_encoding"), co.Tx.part(shard)
 		spare.Flags |= wire.DefinedNothing
 		p.owed = append(p.owed, spare)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan"
@@ -27,7 +28,23 @@ type tracedCursors struct {
 	sharded, dynamic bool
 	// misread says that one's function was traced under another path than the session's.
 	misread bool
+	// opened says that code which the router has read may have left one.
+	opened bool
+	// settings are those that the query of such a one may change.
+	settings []plan.SettingChange
 }
+
+// ChangesOf lists the settings that a statement may change, by itself or through a cursor that it reads.
+func (tx *transaction) ChangesOf(p *plan.Plan) []plan.SettingChange {
+	if tx.cursors.settings == nil || p.Kind != plan.Fetch && !p.HasAny(effect.Fetches, effect.Dynamic) && !p.Foresight().OpensCursor {
+		return p.Settings
+	}
+	others := slices.DeleteFunc(slices.Clone(tx.cursors.settings), func(c plan.SettingChange) bool { return slices.Contains(p.Settings, c) })
+	return append(others, p.Settings...)
+}
+
+// CodeMayHaveCursors reports whether a shard may have one whose name the router doesn't know.
+func (tx *transaction) CodeMayHaveCursors() bool { return tx.cursors.opened || tx.cursors.dynamic }
 
 func (s *State) tracing() tracing {
 	return tracing{s.Tx.catalog, s.Config.Parameter(setting.SearchPath), s.Role().Name}
@@ -49,6 +66,12 @@ func (s *State) Trace(p *plan.Plan, at *Place) {
 	}
 	if foreseen.OpensCursor || p.Kind == plan.Declare {
 		cursors.first, cursors.sharded = cmp.Or(cursors.first, at.traced), cursors.sharded || !foreseen.NoShardedRows && !p.Has(effect.Dynamic)
+	}
+	cursors.opened = cursors.opened || foreseen.OpensCursor
+	for _, change := range p.Settings {
+		if foreseen.OpensCursor && (change.Late || change.Dynamic) && !slices.Contains(cursors.settings, change) {
+			cursors.settings = append(cursors.settings, change)
+		}
 	}
 	cursors.dynamic, cursors.misread = cursors.dynamic || p.Has(effect.Dynamic), cursors.misread || foreseen.OtherNames
 }

@@ -30,13 +30,33 @@ func AnyIsOpen(s *executor.Env) (bool, error) {
 	return len(having) > 0, err
 }
 
+func isNamed(name string) string { return "OPERATOR(pg_catalog.=) " + pgsql.Literal(name) }
+
+// IsOpen asks them for one.
+func IsOpen(s *executor.Env, name string) (bool, error) {
+	having, err := shardsWith(s, isNamed(name))
+	return len(having) > 0, err
+}
+
+// NamesOn lists the cursors and portals that the transaction has on a shard, once its statements have run.
+func NamesOn(s *executor.Env, shard int) (names []string, err error) {
+	if err := s.Co.Flush(); err != nil {
+		return nil, err
+	}
+	output, err := askNames(s, shard, isClients)
+	for _, row := range output.Rows() {
+		names = append(names, string(row[0]))
+	}
+	return names, err
+}
+
 // FindFunctions returns the one shard that has a cursor, or any if none does.
 func FindFunctions(s *executor.Env, name string) (int, error) {
 	last := s.AnyShard()
 	if s.Tx.Only(last) {
 		return last, nil
 	}
-	having, err := shardsWith(s, "OPERATOR(pg_catalog.=) "+pgsql.Literal(name))
+	having, err := shardsWith(s, isNamed(name))
 	switch {
 	case len(having) > 1:
 		return 0, errCursorTwice
@@ -76,6 +96,10 @@ func shardsWith(s *executor.Env, condition string) (having []int, err error) {
 
 // IsOn asks one shard whether it has a cursor whose name meets a condition.
 func IsOn(s *executor.Env, shard int, condition string) (bool, error) {
-	output, err := s.Co.Ask(txn.Question{Step: wire.Step{SQL: "SELECT FROM pg_catalog.pg_cursor() WHERE name " + condition}, Shard: shard})
+	output, err := askNames(s, shard, condition)
 	return len(output.Rows()) > 0, err
+}
+
+func askNames(s *executor.Env, shard int, condition string) (pgmsg.Answers, error) {
+	return s.Co.Ask(txn.Question{Step: wire.Step{SQL: "SELECT name FROM pg_catalog.pg_cursor() WHERE name " + condition}, Shard: shard})
 }

@@ -66,7 +66,7 @@ func (e *Effects) AddSetting(c SettingChange) {
 		e.Err = sqlerr.Unsupported("changing "+c.Name+" both locally and for the session in one statement", "Do one or the other.")
 	default:
 		known := &e.Settings[i]
-		known.MayReset, known.Dynamic = known.MayReset || c.MayReset, known.Dynamic || c.Dynamic
+		known.MayReset, known.Dynamic, known.Late = known.MayReset || c.MayReset, known.Dynamic || c.Dynamic, known.Late || c.Late
 	}
 }
 
@@ -74,7 +74,7 @@ func (e *Effects) AddSetting(c SettingChange) {
 func (e *Effects) Size() int {
 	size := len(e.Keys) + len(e.Tables) + len(e.SnapshotTables) + len(e.WrittenTables) + len(e.Settings) + len(e.Sequences) + e.Len()
 	for _, change := range e.Settings {
-		size += terse.Choose(change.MayReset, 1, 0) + terse.Choose(change.Dynamic, 1, 0)
+		size += terse.Choose(change.MayReset, 1, 0) + terse.Choose(change.Dynamic, 1, 0) + terse.Choose(change.Late, 1, 0)
 	}
 	for _, set := range []bool{e.Refusal != nil, e.Err != nil, e.Ungathered != ""} {
 		size += terse.Choose(set, 1, 0)
@@ -110,4 +110,6 @@ type SettingChange struct {
 	Local bool
 	// MayReset is set if set_config may get a null value for it, and Dynamic if a SET that is dynamic SQL may give it DEFAULT.
 	MayReset, Dynamic bool
+	// Late is set if the query of a cursor may make it, when that is fetched.
+	Late bool
 }
