@@ -29,13 +29,10 @@ as an independent tester of access showed.
 and again after deferred triggers, where the commit stops as it does for entries. `suspect_tangle` spares a transaction that has deleted nothing, or has written no table with such an index.
 
 An index that is built concurrently takes rows before the catalog's version rises, and stays if the build fails. So a node also suspects while it builds one with an expression, a condition
-or another method than B-tree, and its upkeep looks for such indexes.
+or another method than B-tree, and its upkeep looks for such indexes. Such a build first waits for the commits under way that may run code.
 
 **Cost.** Nothing while no index runs users' code, but for that poll, and for one more call in each commit during such a build. Otherwise each writer makes that call, which reads `pg_locks`.
 A suspect also waits for a local flush, and for a reading of the shard's WAL since it began. A transaction that drops an index is always a suspect.
-
-**Not covered.** The node decides before the commit whether to stop it. A deferred trigger that runs for as long as it takes to build a shard's first such index concurrently could then use that index.
-The decoder still passes over that transaction, after one crash.
 
 The true cure is one check for null in PostgreSQL. These ways around it were weighed, and none was built:
 

@@ -3,6 +3,7 @@ package serve
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -57,6 +58,8 @@ type stream struct {
 	tenureAtStart owners.Tenure
 	// walAtStart is a position before all that it writes.
 	walAtStart wal.LSN
+	// endsWithCode says that it is about to end, and may run deferred triggers. Any goroutine may read it.
+	endsWithCode atomic.Bool
 	session
 	commits  commits.Stream
 	claim    *commits.Claim // for a place to be prepared in

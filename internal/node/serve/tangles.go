@@ -31,20 +31,30 @@ type codeIndexes struct {
 	begun, ended int
 }
 
-// watchBuild comes before a request of maintenance, and done after it.
-func (c *codeIndexes) watchBuild(steps []wire.Step) (done func()) {
-	if !slices.ContainsFunc(steps, func(step wire.Step) bool { return mayIndexByCode(step.SQL) }) {
+// watchBuild comes before a request of maintenance, and done after it. A build first outlasts the
+// commits that have gone unsuspected, since their deferred triggers could still come to use its index.
+func (j *job) watchBuild() (done func()) {
+	if !slices.ContainsFunc(j.Steps, func(step wire.Step) bool { return mayIndexByCode(step.SQL) }) {
 		return func() {}
 	}
+	c := &j.server.catalogs.codeIndexes
+	c.count(&c.begun)
+	earlier := slices.DeleteFunc(j.server.streams(), func(st *stream) bool { return !st.endsWithCode.Load() })
+	if err := j.heeding(func(ctx context.Context) error {
+		return pollWhile(ctx, func() bool {
+			return slices.ContainsFunc(earlier, func(st *stream) bool { return st.peer.stream(st.id) != nil })
+		})
+	}); err != nil && j.ok() {
+		j.refuse(wire.Aborted, reasonSilent)
+	}
+	return func() { c.count(&c.ended) }
+}
+
+func (c *codeIndexes) count(builds *int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.begun++
+	*builds++
 	c.mayExist.Store(true)
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.ended++
-	}
 }
 
 func mayIndexByCode(sql string) bool {
@@ -75,8 +85,15 @@ func (c *codeIndexes) poll(s *Server, d *duty.Duty) (err error) {
 	return nil
 }
 
+// mayTangle is for a stream's last request.
 func (j *job) mayTangle() bool {
-	return !j.onReplica() && (j.server.catalogs.codeIndexes.mayExist.Load() || j.needsReset && j.indexing().RunsCode) && j.server.migration.migrated(j.duty)
+	if j.onReplica() || j.maintenance {
+		return false
+	}
+	if j.needsReset {
+		j.endsWithCode.Store(true) // so either a build sees this, or it sees the build
+	}
+	return (j.server.catalogs.codeIndexes.mayExist.Load() || j.needsReset && j.indexing().RunsCode) && j.server.migration.migrated(j.duty)
 }
 
 // suspectTangle follows the transaction's last step.

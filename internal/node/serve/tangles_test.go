@@ -76,7 +76,20 @@ func savepoint(sql string) []wire.Step { return flagged(wire.NoSnapshot, query(s
 
 func TestAnUnannouncedIndexCannotTangle(t *testing.T) {
 	n := startTangler(t)
-	n.must(flagged(wire.Maintenance, query("CREATE INDEX CONCURRENTLY ranks ON notes (rank(k))")))
+	n.ddl("CREATE FUNCTION count_job() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET n = n + 1 WHERE k = 1; RETURN NULL; END'",
+		"CREATE CONSTRAINT TRIGGER counts AFTER INSERT ON jobs INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_job()")
+	n.awaitJudge()
+	holder := n.begin(block)
+	holder.do(wire.Stay, increment(1))
+	unsuspected := n.begin().send(wire.Commit, write("INSERT INTO jobs VALUES (1)"))
+	n.awaitLockWaiters(1)
+	build := n.begin().send(wire.Commit, flagged(wire.Maintenance, query("CREATE INDEX CONCURRENTLY ranks ON notes (rank(k))")))
+	requireSilence(t, build.inbox)
+	require.Equal(t, "0", n.value("SELECT count(*) FROM pg_class WHERE relname = 'ranks'"), "that commit's trigger could use it")
+	holder.do(wire.Commit)
+	unsuspected.expect(wire.Done)
+	build.expect(wire.Done)
+
 	n.requireTangleRefused(n.begin().send(wire.Commit, write(upsertNote)))
 }
 
