@@ -44,4 +44,4 @@ Two of a step's flags make a node of 0.4.0 take its slower path for a read of un
   off shard 0 are wrong. No query uses them, since a router reads that function too.
 - Code that [fails before its window ends](../bugs/unread-code-fails-before-its-audit.md) is not audited. Rows that have been streamed precede the refusal.
 
-The test of sharded locks around dynamic SQL stays, since `LOCK` leaves no scan.
+`shard_table` spares the cursors that it lets stay open, since their functions read with the earlier snapshot. The test of sharded locks around dynamic SQL stays, since `LOCK` leaves no scan.

@@ -194,7 +194,7 @@ func (s *Session) handOver(p *portal, maxRows uint32) error {
 		return s.runFinished(p)
 	}
 	s.Tx.Need(p.place.Needs)
-	p.place.Flags |= s.AuditPortal(&p.place)
+	p.place.Flags = p.place.Flags&^wire.NoShardedRows | s.AuditPortal(&p.place)
 	if err := s.checkPace(p, maxRows); err != nil {
 		return err
 	}

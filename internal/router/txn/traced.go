@@ -32,6 +32,8 @@ type tracedCursors struct {
 	opened bool
 	// settings are those that the query of such a one may change.
 	settings []plan.SettingChange
+	// Nothing but shard_table has come between beforeSharding and afterSharding.
+	beforeSharding, afterSharding tracing
 }
 
 // ChangesOf lists the settings that a statement may change, by itself or through a cursor that it reads.
@@ -84,10 +86,29 @@ func (s *State) AuditFetch(p *plan.Plan, at *Place) {
 	}
 }
 
+// SparingCursors runs shard_table, which refuses to while a cursor may call a volatile function. Any other function
+// reads with its cursor's snapshot, in which shard 0 still has all the rows, and so needs no audit until more has changed.
+func (s *State) SparingCursors(shardTable func() error) error {
+	cursors, before := &s.Tx.cursors, s.tracing()
+	if before == cursors.afterSharding {
+		before = cursors.beforeSharding
+	}
+	if err := shardTable(); err != nil {
+		return err
+	}
+	if after := s.tracing(); after != before { // the last statement of a transaction gets no catalog
+		cursors.beforeSharding, cursors.afterSharding = before, after
+	}
+	return nil
+}
+
 // AuditPortal returns the flags of the audit under which a portal or a declared cursor is read now.
 func (s *State) AuditPortal(at *Place) wire.StepFlags {
-	if s.isOutdated(at.traced) {
-		return wire.NoShardedRows
+	switch cursors := &s.Tx.cursors; {
+	case !s.isOutdated(at.traced):
+		return at.Flags & (wire.NoShardedRows | wire.FollowsDDL)
+	case *at.traced == cursors.beforeSharding && s.tracing() == cursors.afterSharding:
+		return 0
 	}
-	return at.Flags & (wire.NoShardedRows | wire.FollowsDDL)
+	return wire.NoShardedRows
 }

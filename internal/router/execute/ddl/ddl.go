@@ -37,9 +37,12 @@ func (s Runner) run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	case p.StartIndex != "":
 		return s.buildIndex(p, at, steps)
 	case p.Survey != "":
-		if err := (sharding{s.Env, p, *at}).run(steps); err != nil {
-			return err
-		}
+		return s.SparingCursors(func() error {
+			if err := (sharding{s.Env, p, *at}).run(steps); err != nil {
+				return err
+			}
+			return s.spread(p, at, steps)
+		})
 	case p.Concurrent() != nil:
 		return s.runConcurrently(p, at, steps)
 	case p.LocksOwnTables():
