@@ -10,6 +10,9 @@ Another added a column from a reference table's row and then deleted that row. T
 **Fix.** Recording more state has no end. `end_code_ddl` refuses a piece that fills or checks a sharded table's rows with a user's function or `current_setting`, in a default, a check or a domain.
 It goes by the catalog's rows that the piece wrote, so it needs no rows on shard 0, and sees a function that the block drops again. A default with one value for all rows still works, since the shards' values are compared.
 
+An independent tester of the fix found two more forms. A `SET DEFAULT` in the same command replaced the row that the shard looks at, so the router refuses that. An index's function
+read a setting though it was declared `IMMUTABLE`. A new index is now refused if the text of its functions, or of any that they name, has `current_setting`, `SHOW` or a reference table.
+
 **Cost.** Such DDL must be a statement of its own, or in a block of DDL alone.
 
 **Test.** `TestCodeThatNoRouterHasRead/repeated_DDL`.

@@ -138,7 +138,7 @@ func (r repeat) textOf(node *pg.Node, sql string) (string, error) {
 	case r.oneShard || !r.sharded: // the other shards have no rows that it could meet
 	case plan.placement.refusal != nil:
 		return "", plan.placement.refusal
-	case !keepsToEachShard(stmt) || plan.Additions != nil || plan.Has(effect.ForeignKeyAcross) || plan.MayValidateTimes(sql, r.scope.Catalog):
+	case !keepsToEachShard(stmt) || replacesComputedDefault(stmt) || plan.Additions != nil || plan.Has(effect.ForeignKeyAcross) || plan.MayValidateTimes(sql, r.scope.Catalog):
 		return "", errUnrepeatable
 	}
 	sql, _ = plan.BeyondFirstShard(sql)
@@ -149,5 +149,17 @@ func keepsToEachShard(stmt proto.Message) bool {
 	alter, isAlter := stmt.(*pg.AlterTableStmt)
 	return shardedCommands[ast.TypeName(stmt)] || isAlter && !slices.ContainsFunc(alter.GetCmds(), func(command *pg.Node) bool {
 		return !shardedAlterations[command.GetAlterTableCmd().GetSubtype().String()]
+	})
+}
+
+// replacesComputedDefault reports whether one command fills a new column by a call, and gives it another default. Shard 0 then can't see that call.
+func replacesComputedDefault(stmt proto.Message) bool {
+	alter, _ := stmt.(*pg.AlterTableStmt)
+	calls := func(m proto.Message) bool { return ast.TypeName(m) == "FuncCall" || ast.TypeName(m) == "A_Expr" }
+	return slices.ContainsFunc(alter.GetCmds(), func(added *pg.Node) bool {
+		value, name := defaultOf(added), added.GetAlterTableCmd().GetDef().GetColumnDef().GetColname()
+		return value != nil && ast.Holds(value, calls) && slices.ContainsFunc(alter.GetCmds(), func(other *pg.Node) bool {
+			return other.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_ColumnDefault && other.GetAlterTableCmd().GetName() == name
+		})
 	})
 }

@@ -4,28 +4,36 @@
 CREATE OR REPLACE FUNCTION zoneproof.written_since(author xid, command cid, start bigint) RETURNS boolean STABLE
 RETURN age(author) <= 0 AND command::text::bigint >= start;
 
-CREATE OR REPLACE FUNCTION zoneproof.locked_by_queries() RETURNS oid[]
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN ARRAY(SELECT relation FROM zoneproof.own_locks WHERE zoneproof.has_user_code() AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
-END $$;
-
 CREATE OR REPLACE FUNCTION zoneproof.begin_ddl_audit() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sample jsonb;
 BEGIN
     PERFORM zoneproof.require_permit('');
-    PERFORM zoneproof.set_config('zoneproof.audit', (zoneproof.sample_reads() || jsonb_build_object('start', cmin::text::bigint, 'roles', zoneproof.role_writes(), 'queried', (
-        SELECT jsonb_object_agg(scanned, zoneproof.own_pg_stat_get_xact_numscans(scanned)) FROM unnest(zoneproof.locked_by_queries()) AS id, zoneproof.reads_of(id))))::text, true)
+    sample := zoneproof.sample_reads();
+    PERFORM zoneproof.set_config('zoneproof.audit', (sample || jsonb_build_object('start', cmin::text::bigint, 'roles', zoneproof.role_writes(),
+        'scans', (SELECT jsonb_object_agg(id, zoneproof.own_pg_stat_get_xact_numscans(id::oid)) FROM jsonb_object_keys(sample) AS id)))::text, true)
     FROM zoneproof.ddl WHERE repair IS NULL AND zoneproof.shard_count() > 1;
 END $$;
 
--- Whether code has read a table that PostgreSQL has too. That takes a stronger lock, so a query's is the doing of code.
--- If the table had one before, this goes by its scans then: ALTER TABLE makes one pass, and builds each index twice at most.
-CREATE OR REPLACE FUNCTION zoneproof.read_by_code(relation oid, tag text, scans jsonb, start bigint) RETURNS boolean STABLE
-RETURN CASE WHEN scans -> relation::text IS NULL THEN relation = ANY (zoneproof.locked_by_queries()) ELSE tag = 'ALTER TABLE' AND (
-    SELECT sum(zoneproof.own_pg_stat_get_xact_numscans(scanned) - coalesce((scans -> scanned::text)::bigint, 0)) > 1 + 2 * count(built.oid)
+-- Whether a table has had more scans than ALTER TABLE makes itself: some passes, and two at most for each index that it builds.
+-- Locks would not tell, since a serial or a constraint's comment takes the same as a query.
+CREATE OR REPLACE FUNCTION zoneproof.scanned_by_code(relation oid, passes integer, scans jsonb, start bigint) RETURNS boolean STABLE
+RETURN (SELECT sum(zoneproof.own_pg_stat_get_xact_numscans(scanned) - coalesce((scans -> scanned::text)::bigint, 0)) > passes + 2 * count(built.oid)
         AND bool_or((SELECT indisexclusion FROM pg_index WHERE indexrelid = built.oid)) IS NOT true -- such a one is searched for each row
-    FROM zoneproof.reads_of(relation) LEFT JOIN pg_class built ON built.oid = scanned AND relkind = 'i' AND zoneproof.written_since(built.xmin, built.cmin, start)) END;
+    FROM zoneproof.reads_of(relation) LEFT JOIN pg_class built ON built.oid = scanned AND relkind = 'i' AND zoneproof.written_since(built.xmin, built.cmin, start));
+
+CREATE OR REPLACE FUNCTION zoneproof.calls_in(tree pg_node_tree) RETURNS oid[] IMMUTABLE
+RETURN ARRAY(SELECT called[1]::oid FROM regexp_matches(tree::text, ':(?:op)?funcid ([0-9]+)', 'g') AS called);
+
+CREATE OR REPLACE FUNCTION zoneproof.rewritten_since(relation oid, start bigint) RETURNS boolean STABLE
+RETURN EXISTS (SELECT FROM zoneproof.rewritten WHERE relid = relation AND zoneproof.written_since(xmin, cmin, start));
+
+-- Whether one of some tables has got a column of a domain whose default calls a user's function. No router reads that.
+CREATE OR REPLACE FUNCTION zoneproof.took_unread_default(tables oid[], start bigint) RETURNS boolean STABLE
+RETURN EXISTS (SELECT FROM pg_depend d JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid)
+    WHERE classid = 'pg_class'::regclass AND objid = ANY (tables) AND objsubid > 0 AND zoneproof.written_since(d.xmin, d.cmin, start)
+        AND zoneproof.calls(zoneproof.calls_in(typdefaultbin)) IS NOT NULL);
 
 -- Some tables, with their ancestors and all the descendants of those.
 CREATE OR REPLACE FUNCTION zoneproof.with_kin(tables oid[]) RETURNS oid[] STABLE
@@ -62,6 +70,8 @@ DECLARE
     scanned oid[];
     subjects oid[];
     joined oid[];
+    unread boolean;
+    traced boolean;
 BEGIN
     PERFORM zoneproof.require_permit('');
     IF start IS NULL THEN
@@ -71,18 +81,21 @@ BEGIN
     PERFORM zoneproof.refuse('DDL that runs code which changes roles is not supported', 'It would change them on some shards alone. Send each change as a statement of its own.')
     WHERE tag <> 'DROP OWNED' AND zoneproof.role_writes() > (sample -> 'roles')::bigint;
     -- An extension's script runs alike on every shard, and fills its own tables.
-    scanned := ARRAY(SELECT relid FROM zoneproof.read_since(sample)
-        WHERE tag NOT LIKE '% EXTENSION' AND NOT (sharded AND zoneproof.own_current_setting('zoneproof.traced_ddl', true) IS NOT DISTINCT FROM 'on'));
+    scanned := ARRAY(SELECT relid FROM zoneproof.read_since(sample) WHERE tag NOT LIKE '% EXTENSION');
     IF scanned = '{}' THEN
         RETURN;
     END IF;
     subjects := zoneproof.subjects_of_command(start);
-    joined := zoneproof.joined_by_command(subjects, start);
+    -- No counter says which part of a command has read a table. So beside such a default, no other part excuses any.
+    unread := tag = 'ALTER TABLE' AND zoneproof.took_unread_default(subjects, start);
+    joined := CASE WHEN unread THEN '{}' ELSE zoneproof.joined_by_command(subjects, start) END;
+    traced := NOT unread AND zoneproof.own_current_setting('zoneproof.traced_ddl', true) IS NOT DISTINCT FROM 'on';
     PERFORM zoneproof.refuse_read(relid, 'the code of DDL', 'Every shard would run it on its own rows. Change the schema first, and then the rows.')
-    FROM unnest(scanned) AS id JOIN zoneproof.placements ON relid = id WHERE relid <> ALL (joined)
-        AND (relid <> ALL (subjects) OR zoneproof.read_by_code(relid, tag, sample -> 'queried', start))
+    FROM unnest(scanned) AS id JOIN zoneproof.placements ON relid = id WHERE relid <> ALL (joined) AND NOT (traced AND key IS NOT NULL)
+        AND (relid <> ALL (subjects) OR tag = 'ALTER TABLE' AND zoneproof.has_user_code()
+            AND zoneproof.scanned_by_code(relid, (NOT unread OR zoneproof.rewritten_since(relid, start))::integer, sample -> 'scans', start))
         -- What is computed for an unsharded table off shard 0 goes into no row.
         AND (key IS NOT NULL OR EXISTS (SELECT FROM zoneproof.placements p WHERE p.relid = ANY (subjects) AND (p.key IS NOT NULL OR p.copied)));
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.locked_by_queries, zoneproof.read_by_code, zoneproof.subjects_of_command FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.subjects_of_command FROM PUBLIC;

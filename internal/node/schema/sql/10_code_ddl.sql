@@ -52,20 +52,32 @@ END $$;
 
 -- Whether an expression may read a custom setting or a reference table, which code can change before the other shards repeat its DDL.
 CREATE OR REPLACE FUNCTION zoneproof.may_read_state(tree pg_node_tree) RETURNS boolean STABLE
-RETURN EXISTS (SELECT FROM regexp_matches(tree::text, ':(?:op)?funcid ([0-9]+)', 'g') AS called JOIN pg_proc ON oid = called[1]::oid
-    WHERE proname = 'current_setting' OR zoneproof.calls(ARRAY[oid]) IS NOT NULL AND pronamespace <> 'zoneproof'::regnamespace);
+RETURN EXISTS (SELECT FROM pg_proc WHERE oid = ANY (zoneproof.calls_in(tree))
+    AND (proname = 'current_setting' OR zoneproof.calls(ARRAY[oid]) IS NOT NULL AND pronamespace <> 'zoneproof'::regnamespace));
+
+-- An index's functions are declared to read no state. This says whether their text, or that of any which they name, belies that.
+CREATE OR REPLACE FUNCTION zoneproof.names_state(called oid[]) RETURNS boolean STABLE
+RETURN EXISTS (
+    WITH RECURSIVE reached (source) AS (
+        SELECT lower(pg_get_functiondef(oid)) FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled
+        UNION SELECT lower(pg_get_functiondef(oid)) FROM reached JOIN zoneproof.functions ON NOT compiled AND strpos(source, lower(proname)) > 0)
+    SELECT FROM reached WHERE source ~ 'current_setting|\mshow\M'
+        OR EXISTS (SELECT FROM zoneproof.placements JOIN pg_class ON oid = relid WHERE copied AND strpos(source, lower(relname)) > 0));
 
 -- Whether DDL has since checked or filled a table's rows with such an expression. If all rows get one value, a router compares the shards'.
 CREATE OR REPLACE FUNCTION zoneproof.computed_from_state(relation oid, start bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    filled constant boolean := EXISTS (SELECT FROM zoneproof.rewritten WHERE relid = relation AND zoneproof.written_since(xmin, cmin, start));
+    filled constant boolean := zoneproof.rewritten_since(relation, start);
 BEGIN
     RETURN EXISTS (
         SELECT FROM pg_depend d, LATERAL (
             SELECT conbin FROM pg_constraint WHERE (tableoid, oid) = (classid, objid) AND convalidated
             UNION ALL SELECT adbin FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid) AND filled) AS added (tree)
         WHERE refclassid = 'pg_class'::regclass AND refobjid = relation AND zoneproof.written_since(d.xmin, d.cmin, start) AND zoneproof.may_read_state(tree)
+        UNION ALL
+        SELECT FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = relation AND zoneproof.written_since(c.xmin, c.cmin, start)
+            AND zoneproof.names_state(zoneproof.calls_in(indexprs) || zoneproof.calls_in(indpred))
         UNION ALL
         SELECT FROM pg_attribute a, zoneproof.members_of(atttypid), LATERAL (
             SELECT conbin FROM pg_constraint WHERE contypid = member
