@@ -16,10 +16,12 @@ import (
 var (
 	//go:embed testdata/scripts.txt
 	scriptsText string
+	//go:embed testdata/code_scripts.txt
+	codeScriptsText string
 	//go:embed testdata/scripts.sql
 	scriptsSQL string
 
-	scriptRules = parseGrammar(scriptsText)
+	scriptRules = parseGrammar(scriptsText + codeScriptsText)
 	// pauses are where a router may be held, each with its greatest N.
 	pauses = []race{
 		{HoldsQuery: true, Point: stop.BeforeRequest, N: 2}, {HoldsQuery: true, Point: stop.BeforeRequest, N: 2},
@@ -27,7 +29,7 @@ var (
 		{Point: stop.BeforeRequest, N: 8}, {Point: stop.AfterPrepare}, {Point: stop.AfterDecision},
 	}
 	// needsBlock has the rules that belong only inside a transaction block, or only outside.
-	needsBlock = map[string]bool{"end": true, "savepoint": true, "cursor": true, "begin": false, "race": false, "placing": false}
+	needsBlock = map[string]bool{"end": true, "savepoint": true, "cursor": true, "code_cursor": true, "begin": false, "race": false, "placing": false}
 )
 
 const (
@@ -69,9 +71,15 @@ type race struct {
 	N          int
 }
 
+// mix says what a script is about. It names the rule of its steps, and that whose choices all come before those, if there is one.
+type mix struct{ step, setup string }
+
+var plainMix, codeMix = mix{step: "step"}, mix{step: "code_step", setup: "code_setup"}
+
 // drawScript first draws the columns' types. A rule of a type has its literals, no two of which are equal.
-func drawScript(random *rand.Rand) script {
+func drawScript(random *rand.Rand, m mix) script {
 	rules := maps.Clone(scriptRules)
+	rules["step"] = rules[m.step]
 	var types []string
 	for name := range scriptRules {
 		if strings.HasPrefix(name, "type ") {
@@ -101,6 +109,9 @@ func drawScript(random *rand.Rand) script {
 	}
 	for _, rule := range slices.Concat([]string{"<place_r>", "<place_q>", "<place_p>", "<place_log>"}, slices.Repeat([]string{"<feature>"}, firstFeatures)) {
 		s.Steps = append(s.Steps, step{Rule: strings.Trim(rule, "<>"), SQL: []string{expand(rule)}})
+	}
+	for _, sql := range scriptRules[m.setup] {
+		s.Steps = append(s.Steps, step{Rule: m.setup, SQL: []string{expand(sql)}})
 	}
 	var inBlock [sessions]bool
 	for session := range sessions {
@@ -137,7 +148,7 @@ func drawStep(random *rand.Rand, session int, rules map[string][]string) step {
 		r := pauses[random.IntN(len(pauses))]
 		r.Query, r.N = st.SQL[1], r.N-random.IntN(max(r.N, 1))
 		st.SQL, st.Race = st.SQL[:1], &r
-	case "feature", "prepared", "cursor":
+	case "feature", "prepared", "cursor", "code_cursor":
 		st.Extended = false
 	}
 	return st

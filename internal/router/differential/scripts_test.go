@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	scripts = flag.Int("scripts", 4, "how many scripts to generate, each from the next seed")
+	scripts = flag.Int("scripts", 4, "how many plain scripts to generate, each from the next seed, and half as many about code")
 	keep    = flag.Bool("keep", false, "add each script that goes wrong to "+corpus)
 )
 
@@ -25,15 +25,22 @@ const corpus = "testdata/corpus"
 
 func TestGeneratedScripts(t *testing.T) {
 	t.Parallel()
-	j, total := newJury(t), tally{counts: map[string]map[string]int{}}
+	j := newJury(t)
+	t.Run("plain", func(t *testing.T) { j.hearGenerated(t, plainMix, *scripts) })
+	t.Run("code", func(t *testing.T) { j.hearGenerated(t, codeMix, (*scripts+1)/2) })
+}
+
+func (j *jury) hearGenerated(t *testing.T, m mix, count int) {
+	j.t = t
+	total := tally{counts: map[string]map[string]int{}}
 	onReplicas := map[string]int{}
 	uncompared := func() []string {
-		return slices.DeleteFunc(slices.Clone(scriptRules["step"]), func(rule string) bool { return total.counts[strings.Trim(rule, "<>")][same] > 0 })
+		return slices.DeleteFunc(slices.Clone(scriptRules[m.step]), func(rule string) bool { return total.counts[strings.Trim(rule, "<>")][same] > 0 })
 	}
 	// On a busy machine a lock's timeout or a late replica can cost a rare kind of step its only comparison.
 	const spareScripts = 4
-	for n := uint64(0); n < uint64(*scripts) || n < uint64(*scripts)+spareScripts && len(uncompared()) > 0; n++ {
-		s := drawScript(rand.New(rand.NewPCG(*seed+n, 0)))
+	for n := uint64(0); n < uint64(count) || n < uint64(count)+spareScripts && len(uncompared()) > 0; n++ {
+		s := drawScript(rand.New(rand.NewPCG(*seed+n, 0)), m)
 		v := j.hear(s)
 		for i, outcome := range v.outcomes {
 			if s.OnReplicas {
@@ -52,7 +59,7 @@ func TestGeneratedScripts(t *testing.T) {
 		if *keep {
 			text, err := json.MarshalIndent(s, "", " ")
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%d.json", corpus, *seed+n), text, 0o644))
+			require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%s-%d.json", corpus, m.step, *seed+n), text, 0o644))
 		}
 	}
 	for _, rule := range slices.Sorted(maps.Keys(total.counts)) {
