@@ -5,9 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 func TestDefaultsBelongToTheirTransaction(t *testing.T) {
@@ -18,6 +21,7 @@ func TestDefaultsBelongToTheirTransaction(t *testing.T) {
 		"the time":      testDefaultsThatReadTheTime,
 		"the snapshot":  testDefaultsThatReadATable,
 		"only draws":    testDefaultsThatOnlyDraw,
+		"a source":      testFunctionsOfASource,
 	})
 }
 
@@ -122,4 +126,26 @@ func testDefaultsThatOnlyDraw(t *testing.T, s servers) {
 	c.must("BEGIN ISOLATION LEVEL SERIALIZABLE") // which may use no second shard
 	assert.Equal(t, [][]string{{"no. 001"}}, c.must(insert))
 	c.must("COMMIT")
+}
+
+func testFunctionsOfASource(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE sourced (k int, n int); SELECT zoneproof.shard_table('sourced', 'k');
+		CREATE FUNCTION announces(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('rows', n::text); RETURN n; END $$;
+		CREATE FUNCTION talks(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'row %', n; RETURN n; END $$`)
+	const insert = "INSERT INTO sourced SELECT g, %s(g) FROM generate_series(1, 10) g"
+	c.refused(fmt.Sprintf(insert, "announces")) // which each shard would run for all rows
+
+	config, err := pgconn.ParseConfig(s.URL(0))
+	require.NoError(t, err)
+	notices := 0
+	config.OnNotice = func(*pgconn.PgConn, *pgconn.Notice) { notices++ }
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer func() { _ = conn.Close(t.Context()) }()
+	require.NoError(t, conn.Exec(t.Context(), fmt.Sprintf(insert, "talks")).Close())
+	if notices != 10 {
+		err = fmt.Errorf("10 rows gave %d notices", notices)
+	}
+	knownbug.Expect(t, "source-repeats-its-notices", err, "gave 20 notices")
 }
