@@ -95,6 +95,9 @@ func (l *Lookups) With(replica bool, start func() error) error {
 // then take a global snapshot on primaries, even on one.
 func (l *Lookups) Narrowed() bool { return len(l.made) > 0 }
 
+// MayLag reports whether it has done so for replicas. Those may show a commit of one shard whose entry it has missed, and the index is not read again.
+func (l *Lookups) MayLag() bool { return l.replica && l.Narrowed() }
+
 // Key stands for the statement's first value, so that a popular one is capped as a hot key is.
 func (l *Lookups) Key() uint64 { return l.made[0].values[0].Hash }
 

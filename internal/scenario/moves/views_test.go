@@ -92,6 +92,7 @@ func looksUpWhatOtherStepsSee(s *stage, c *devtest.Cluster) {
 			"SELECT count(*) FILTER (WHERE buyer LIKE 'late%%') = count(*) FILTER (WHERE buyer LIKE 'buyer%%' AND id IS NOT NULL) FROM " +
 				"(SELECT buyer, %[1]s AS wanted FROM orders WHERE buyer IN ('buyer 1/1', 'late %[1]s/%[2]d') LIMIT 9) AS o LEFT JOIN seats ON event = wanted AND id = %[2]d",
 		} {
+			stageOn(s.t, s.Shared, 1).exec("SELECT count(*) FROM orders") // or its router would read the index again, for want of the shards' counts
 			looked, reader := c.StopAt(stop.AfterLookup), s.Connect(1)
 			agree := make(chan string, 1)
 			go func() {

@@ -17,7 +17,7 @@ var errBeyondSnapshot = errors.New("the rows that it joins moved to other shards
 // runByKey starts such a query, which can need no more than some shards.
 func (m *merging) runByKey(query *merge.Query, x *merge.Execution, most []int) (rows *merge.Rows, err error) {
 	s := m.s
-	if m.alone && !s.Lookups.Narrowed() { // a lookup must know all the shards beforehand
+	if m.alone && !s.Lookups.MayLag() { // such a lookup must know all the shards beforehand
 		passed, err := s.Co.Trial(most, true, false, func() (err error) {
 			m.pinned, m.pinsOnArrival = true, true
 			rows, err = query.Run(x)

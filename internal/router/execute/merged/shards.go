@@ -183,10 +183,13 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 	return pages, nil
 }
 
-// Find is that of a merge.Shards. The index may lack a commit that another step sees, so it leaves out no shard that any step reads (rule 21).
+// Find is that of a merge.Shards. If the index may lack a commit that another step sees, it leaves out no shard that any step reads (rule 21).
 func (m *merging) Find(values []wire.Value, async bool) ([]int, error) {
 	found, err := m.s.Lookups.Find(values, async)
-	return m.withPinned(found), err
+	if m.s.Lookups.MayLag() {
+		found = m.withPinned(found)
+	}
+	return found, err
 }
 
 func (m *merging) Interrupted() error {
