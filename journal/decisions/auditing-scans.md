@@ -40,6 +40,7 @@ Two of a step's flags make a node of 0.4.0 take its slower path for a read of un
 - Counters show tables, not keys. Inside a keyed statement only the router's reading counts. So it now follows `TRUNCATE` to its triggers, and reads a deferred trigger
   under the session's path as well as under the function's that queued it.
 - Clocks leave no scan. The router takes a table that its catalog lacks for a sharded one, and a block that calls anything for the rows of a table after a rename runs as [DDL in code](ddl-in-code.md).
+- Only its lock tells that a table's trigger may be waiting, until `SET CONSTRAINTS ALL IMMEDIATE`. And no router knows which of shard 0's cursors dynamic SQL has opened. Both can refuse what would have been right.
 - No counter tells a deferred foreign key's check from a deferred trigger. Once the router's reading has lapsed, such a check of sharded rows beside a user's deferred trigger is refused.
 - `CLUSTER`, `VACUUM`, `ANALYZE` and concurrent builds commit by themselves, and have no window. If an index's function has been replaced by one that reads a table, its entries
   off shard 0 are wrong. No query uses them, since a router reads that function too.

@@ -20,5 +20,8 @@ func NoteTraced(sharded bool) Call {
 	return Call{SQL: "SELECT zoneproof.note_traced($1, pg_catalog.current_schemas(false))", Params: [][]byte{{terse.Choose[byte](sharded, 1, 0)}}}
 }
 
+// NoteFiredAll follows SET CONSTRAINTS ALL IMMEDIATE, after which DDL can change no waiting trigger.
+func NoteFiredAll() Call { return Call{SQL: "SET LOCAL zoneproof.traced = '0'"} }
+
 // NoteTracedDDL lets the code of the next statement of DDL read sharded tables.
 func NoteTracedDDL() Call { return Call{SQL: "SET LOCAL zoneproof.traced_ddl = on"} }

@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"regexp"
+
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/wire"
@@ -16,11 +18,15 @@ const (
 	unaudited = wire.Unkeyed | wire.DDL | wire.Maintenance
 )
 
+var allImmediate = regexp.MustCompile(`(?i)^\s*set\s+constraints\s+all\s+immediate\b`)
+
 // auditing is what a stream knows of its audits.
 type auditing struct {
 	// auditOpen says that a window is, for the portal auditedPortal.
 	auditOpen     bool
 	auditedPortal string
+	// firesAll says that it is around a statement after which no deferred trigger waits.
+	firesAll bool
 	// codeless has the portals that are sure to run none of the users' code.
 	codeless map[string]bool
 }
@@ -51,6 +57,7 @@ func (j queuing) auditPlanning(step *wire.Step) {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.NoteTraced(step.Flags&wire.NoShardedRows == 0))
 	}
 	j.beginAudit(step.Portal, step.Flags)
+	j.firesAll = step.Op == wire.Query && step.Flags&wire.FiresDeferred != 0 && allImmediate.MatchString(step.SQL)
 }
 
 // beginAudit comes before any watch begins.
@@ -85,6 +92,9 @@ func (j queuing) endAudit() {
 			j.queueOwn(watchPart, j.backend.OwnPortal(), schema.Check(j.catalog))
 		}
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.EndAudit())
+		if j.firesAll {
+			j.queueOwn(guardPart, j.backend.OwnPortal(), schema.NoteFiredAll())
+		}
 	}
-	j.auditOpen = false
+	j.auditOpen, j.firesAll = false, false
 }

@@ -73,6 +73,8 @@ func testUnreadDeferredTriggers(t *testing.T, s servers) {
 		"INSERT INTO fees VALUES (1);" + triggerFunction("settle", wipes),
 		"INSERT INTO payments VALUES (KB);" + triggerFunction("book", wipes) + "INSERT INTO cards VALUES (KB)",
 		"INSERT INTO payments VALUES (KB);" + triggerFunction("book", "DELETE FROM customers"),
+		"BEGIN; INSERT INTO payments VALUES (KA); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED; INSERT INTO fees VALUES (1);" + triggerFunction("settle", wipes) + "COMMIT",
+		"BEGIN; INSERT INTO payments VALUES (KB); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED;" + queues + "COMMIT",
 		"SELECT close_day()",
 		"BEGIN; SET LOCAL search_path = late_blank; INSERT INTO late.closings VALUES (1); SET LOCAL search_path = late; COMMIT",
 		"BEGIN; SET LOCAL search_path = late_blank; INSERT INTO late.closings VALUES (1); SET LOCAL search_path = late; INSERT INTO payments VALUES (KA); COMMIT",
@@ -82,6 +84,7 @@ func testUnreadDeferredTriggers(t *testing.T, s servers) {
 		SELECT pay(KB)
 		BEGIN; INSERT INTO fees VALUES (1); INSERT INTO cards VALUES (KA); COMMIT
 		BEGIN; INSERT INTO fees VALUES (2); INSERT INTO payments VALUES (KA); SET CONSTRAINTS ALL IMMEDIATE; CREATE TABLE after (); COMMIT
+		BEGIN; INSERT INTO payments VALUES (KA), (KB); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED; CREATE TABLE amid (); INSERT INTO payments VALUES (KA); INSERT INTO cards VALUES (KB); COMMIT
 		BEGIN; CREATE TABLE before (); INSERT INTO payments VALUES (KA), (KB); COMMIT
 		BEGIN; INSERT INTO payments VALUES (KA); SAVEPOINT s; CREATE TABLE undone (); ROLLBACK TO s; COMMIT
 		BEGIN; INSERT INTO payments VALUES (KA); DO 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; END'; COMMIT
@@ -174,6 +177,8 @@ func testTruncationInCode(t *testing.T, s servers) {
 
 func testUnreadCodeOfDDL(t *testing.T, s servers) {
 	w := s.bank(t, "unread")
+	w.create("CREATE TABLE cards (k bigint); CREATE FUNCTION balance_of(key bigint) RETURNS int LANGUAGE sql AS 'SELECT balance FROM accounts WHERE k = key'", "cards")
+	w.must("INSERT INTO cards SELECT generate_series(1, 30)")
 	const free = "CREATE OR REPLACE FUNCTION is_free(id bigint) RETURNS boolean LANGUAGE plpgsql AS "
 	w.must(`CREATE FUNCTION known() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM customers';
 		CREATE FUNCTION scaled(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * count(*) FROM unread.customers';
@@ -185,6 +190,9 @@ func testUnreadCodeOfDDL(t *testing.T, s servers) {
 	w.refusedLines(`ALTER TABLE customers ADD seen tally
 		ALTER TABLE accounts ADD seen tally
 		ALTER TABLE accounts ADD seen census
+		ALTER FUNCTION held STABLE; ALTER TABLE accounts ADD seen tally
+		ALTER TABLE cards ADD seen tally, ADD FOREIGN KEY (k) REFERENCES accounts
+		ALTER TABLE cards ADD seen tally, ADD CHECK (balance_of(k) > 0)
 		ALTER TABLE accounts ADD seen census REFERENCES customers
 		BEGIN; SELECT FROM accounts; ALTER TABLE accounts ADD seen tally
 		BEGIN; ALTER TABLE accounts ADD other int; ALTER TABLE customers ADD seen tally
@@ -228,6 +236,8 @@ func testDDLScansItsOwnTables(t *testing.T, s servers) {
 		CREATE INDEX ON bills (n); REINDEX TABLE accounts; REINDEX INDEX accounts_pkey; TRUNCATE pairs
 		ALTER TABLE items ALTER day TYPE bigint, ADD luck float DEFAULT random()
 		ALTER TABLE accounts ALTER balance TYPE bigint, ALTER balance SET NOT NULL, ADD CHECK (balance > 0), ADD UNIQUE (k, balance)
+		ALTER TABLE accounts ADD CONSTRAINT positive CHECK (balance > 0); COMMENT ON CONSTRAINT positive ON accounts IS 'a note'
+		ALTER TABLE accounts ALTER balance TYPE numeric; ALTER TABLE accounts ALTER balance TYPE int
 		ALTER TABLE items ADD CONSTRAINT funded CHECK (balance_of(k) > 0) NOT VALID
 		ALTER TABLE items VALIDATE CONSTRAINT funded
 		BEGIN; UPDATE bills SET n = 2; ALTER TABLE bills ADD luck float DEFAULT random(), ADD CHECK (n > 1), ALTER n SET NOT NULL, ADD UNIQUE (k, day, n); COMMIT
@@ -251,15 +261,20 @@ func testNamesakesInDDL(t *testing.T, s servers) {
 func testRepeatedDDLUnderAnotherState(t *testing.T, s servers) {
 	w := s.bank(t, "repeated")
 	w.must(`CREATE TABLE options (value text); CREATE FUNCTION option() RETURNS text LANGUAGE sql AS 'TABLE options'; CREATE DOMAIN chosen AS text DEFAULT option();
-		CREATE FUNCTION tenant() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('app.tenant'); END$$; SET app.tenant = 'east'`)
+		CREATE FUNCTION tenant() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('app.tenant'); END$$; SET app.tenant = 'east';
+		CREATE FUNCTION label(n bigint) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN repeated.tenant() || n; END';
+		CREATE FUNCTION halved(n bigint) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n / 2; END'`)
 	w.cluster.must("SELECT zoneproof.reference_table('options')")
 	w.must("INSERT INTO options VALUES ('EUR')")
 	w.refusedLines(`DO $$BEGIN SET LOCAL app.tenant = 'north'; ALTER TABLE accounts ADD tenant text DEFAULT tenant(); SET LOCAL app.tenant = 'south'; END$$
 		DO $$BEGIN SET LOCAL app.tenant = 'north'; ALTER TABLE accounts ADD CHECK (k <> KB OR current_setting('app.tenant') = 'south'); SET LOCAL app.tenant = 'south'; END$$
 		DO 'BEGIN ALTER TABLE accounts ADD currency text DEFAULT option(); DELETE FROM options; END'
-		DO 'BEGIN ALTER TABLE accounts ADD currency chosen; DELETE FROM options; END'`, "accounts", "options")
+		DO 'BEGIN ALTER TABLE accounts ADD currency chosen; DELETE FROM options; END'
+		DO 'BEGIN ALTER TABLE accounts ADD currency text DEFAULT option(), ALTER currency SET DEFAULT NULL::text; DELETE FROM options; END'
+		DO $$BEGIN SET LOCAL app.tenant = 'north'; CREATE INDEX ON accounts (label(k)); SET LOCAL app.tenant = 'south'; END$$`, "accounts", "options")
 	w.each(lines(`SELECT run('ALTER TABLE accounts ADD luck float DEFAULT random() * 0, ADD tenant text, ADD CHECK (abs(k) > 0)')
 		SELECT run('ALTER TABLE accounts ALTER tenant SET DEFAULT tenant(), ADD CHECK (tenant() <> '''') NOT VALID')
+		SELECT run('CREATE INDEX ON accounts (halved(k))')
 		SELECT run('ALTER TABLE customers ADD tenant text DEFAULT tenant()')
 		ALTER TABLE accounts ADD currency text DEFAULT option()
 		TABLE accounts`)...)

@@ -66,11 +66,11 @@ END $$;
 
 -- A router traces a deferred trigger when it plans the write. The setting zoneproof.traced has + if it found any use of a
 -- sharded table and else -, and then the schemas that were searched. It is ! once that proves nothing,
--- and ? if the router has foreseen no trigger. One of release 0.4.0 tells nothing, and leaves it empty.
+-- ? if the router has foreseen no trigger, and 0 once all have run. A router of release 0.4.0 tells nothing, and leaves it empty.
 CREATE OR REPLACE FUNCTION zoneproof.note_traced(sharded boolean, path name[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    traced constant text := nullif(nullif(zoneproof.own_current_setting('zoneproof.traced', true), ''), '?');
+    traced constant text := substring(zoneproof.own_current_setting('zoneproof.traced', true), '^[-+!].*');
 BEGIN
     PERFORM zoneproof.set_config('zoneproof.traced',
         CASE WHEN substr(traced, 2) <> path::text THEN '!' WHEN sharded OR starts_with(traced, '+') THEN '+' || path::text ELSE '-' || path::text END, true);
@@ -99,7 +99,7 @@ DECLARE
     traced constant text := coalesce(zoneproof.own_current_setting('zoneproof.traced', true), '');
 BEGIN
     PERFORM zoneproof.begin_audit(written IS NOT NULL AND CASE
-        WHEN traced NOT IN ('', '?') AND substr(traced, 2) <> path::text THEN true
+        WHEN traced NOT IN ('', '?', '0') AND substr(traced, 2) <> path::text THEN true
         WHEN traced = '' OR starts_with(traced, '+') THEN false
         ELSE NOT EXISTS (SELECT FROM zoneproof.placements WHERE key IS NOT NULL
             AND relid = ANY (written || ARRAY(SELECT tgconstrrelid FROM pg_trigger WHERE tgrelid = ANY (written) AND tgdeferrable AND tgisinternal))) END);

@@ -26,7 +26,8 @@ BEGIN
         PERFORM zoneproof.define_constant('catalog_version', raised);
         PERFORM zoneproof.touch_everything() WHERE zoneproof.has_touched_everything(); -- as a migration or a superuser has left it
     END IF;
-    PERFORM zoneproof.distrust_triggers(), zoneproof.unwrap_checks(), zoneproof.allow_doubted_reads(after_ddl => false);
+    PERFORM zoneproof.distrust_triggers() WHERE zoneproof.own_current_setting('zoneproof.traced', true) IS DISTINCT FROM '0';
+    PERFORM zoneproof.unwrap_checks(), zoneproof.allow_doubted_reads(after_ddl => false);
     PERFORM zoneproof.lend_settings() WHERE zoneproof.is_storing_settings();
     UPDATE zoneproof.ddl SET permitted = true, named = false, statement = statement + 1;
 END $$;
