@@ -17,6 +17,8 @@ that it didn't know. `Names.Relation` returned the wrong table beside its error,
 **Fix.** The shard [audits scans](../decisions/auditing-scans.md), which also has the costs. `Names.Relation` gives no table with an error, and each caller refuses or asks about every meaning.
 `checkCodeOfDefinition` lists the DDL that runs no code, and refuses a kind that it doesn't know.
 
+A tester of the fix found that a keyed `INSERT` still ran a domain's default unread, and lost its function's update of another shard. The catalog now lists that default as it does a column's.
+
 **Wrong guesses.** Refusing every other sharded table in DDL would have ended conversions that look up the row's own key, which were right. Refusing every unsharded table off shard 0 would have ended
 a `STABLE` default on an unsharded table, which PostgreSQL evaluates on each shard for no row. Excusing the altered table let its own default count its rows.
 

@@ -26,7 +26,7 @@ prediction also turned the check off. [Twelve scripts](../bugs/code-that-no-rout
 The node opens the first two by a step's flags, and the shard opens the others. A refusal drops the backend's plans, since one may have folded a wrong value.
 
 PostgreSQL scans a command's own table itself. Code shows there by more scans than one pass and two for each new index. A query's lock was tried as the sign, and refused
-every new serial column, since `OWNED BY` takes that lock too. No router reads a domain's default, so beside one that calls a user's function nothing else in the command excuses a scan.
+every new serial column, since `OWNED BY` takes that lock too. No router reads a new column's domain's default, so beside one that calls a user's function nothing else in the command excuses a scan.
 
 ## Costs
 

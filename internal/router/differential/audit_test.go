@@ -19,6 +19,7 @@ func TestCodeThatNoRouterHasRead(t *testing.T) {
 		"portals":           testUnreadPortals,
 		"truncation":        testTruncationInCode,
 		"the code of DDL":   testUnreadCodeOfDDL,
+		"domains":           testDefaultsOfDomains,
 		"ordinary DDL":      testDDLScansItsOwnTables,
 		"namesakes":         testNamesakesInDDL,
 		"repeated DDL":      testRepeatedDDLUnderAnotherState,
@@ -210,6 +211,16 @@ func testUnreadCodeOfDDL(t *testing.T, s servers) {
 		DO $$BEGIN CREATE FUNCTION helper() RETURNS bigint LANGUAGE sql AS 'SELECT known()'; ALTER TABLE accounts ADD n bigint DEFAULT helper(); DROP FUNCTION helper CASCADE; END$$`,
 		"accounts", "customers")
 	w.each("ALTER TABLE spare ADD n census", "ALTER FUNCTION known STABLE", "ALTER TABLE spare ADD m bigint DEFAULT known()", "SELECT n, m FROM spare")
+}
+
+func testDefaultsOfDomains(t *testing.T, s servers) {
+	w := s.bank(t, "domains")
+	w.create(`CREATE DOMAIN tally AS bigint DEFAULT total(); CREATE DOMAIN sum AS bigint DEFAULT held(); CREATE DOMAIN subtotal AS sum;
+		CREATE TABLE reports (k bigint, n tally, own sum DEFAULT 1); CREATE TABLE sums (k bigint, n subtotal)`, "reports", "sums")
+	w.script("SELECT", "INSERT INTO reports (k) VALUES (KA), (KB)", "reports")
+	w.refusedLines("INSERT INTO sums (k) VALUES (KB)", "sums")
+	w.must(valueFunction("later", "0") + "ALTER DOMAIN tally SET DEFAULT later();" + valueFunction("later", "held()"))
+	w.refusedLines("INSERT INTO reports (k) VALUES (KB)\nUPDATE reports SET n = DEFAULT WHERE k = KA", "reports")
 }
 
 func testDDLScansItsOwnTables(t *testing.T, s servers) {

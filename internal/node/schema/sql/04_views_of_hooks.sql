@@ -47,6 +47,9 @@ BEGIN
     END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION zoneproof.calls_in(tree pg_node_tree) RETURNS oid[] IMMUTABLE
+RETURN ARRAY(SELECT called[1]::oid FROM regexp_matches(tree::text, ':(?:op)?funcid ([0-9]+)', 'g') AS called);
+
 -- Those that don't pass an event on. Some may come twice.
 CREATE OR REPLACE FUNCTION zoneproof.own_hooks(relation oid) RETURNS SETOF jsonb
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
@@ -62,6 +65,9 @@ BEGIN
     UNION ALL
     SELECT zoneproof.hook(CASE WHEN casts THEN 'siud' ELSE 'iu' END, sql)
     FROM pg_attribute, zoneproof.type_code(atttypid) WHERE attrelid = relation AND attnum > 0 AND atttypid >= 16384 AND sql IS NOT NULL
+    UNION ALL
+    SELECT zoneproof.hook('iu', sql) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid, zoneproof.calls(zoneproof.calls_in(typdefaultbin)) AS sql
+    WHERE attrelid = relation AND attnum > 0 AND atttypid >= 16384 AND NOT atthasdef AND typdefaultbin IS NOT NULL AND sql IS NOT NULL
     UNION ALL
     SELECT zoneproof.unique_hooks(relation)
     UNION ALL

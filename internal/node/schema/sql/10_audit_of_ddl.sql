@@ -23,13 +23,10 @@ RETURN (SELECT sum(zoneproof.own_pg_stat_get_xact_numscans(scanned) - coalesce((
         AND bool_or((SELECT indisexclusion FROM pg_index WHERE indexrelid = built.oid)) IS NOT true -- such a one is searched for each row
     FROM zoneproof.reads_of(relation) LEFT JOIN pg_class built ON built.oid = scanned AND relkind = 'i' AND zoneproof.written_since(built.xmin, built.cmin, start));
 
-CREATE OR REPLACE FUNCTION zoneproof.calls_in(tree pg_node_tree) RETURNS oid[] IMMUTABLE
-RETURN ARRAY(SELECT called[1]::oid FROM regexp_matches(tree::text, ':(?:op)?funcid ([0-9]+)', 'g') AS called);
-
 CREATE OR REPLACE FUNCTION zoneproof.rewritten_since(relation oid, start bigint) RETURNS boolean STABLE
 RETURN EXISTS (SELECT FROM zoneproof.rewritten WHERE relid = relation AND zoneproof.written_since(xmin, cmin, start));
 
--- Whether one of some tables has got a column of a domain whose default calls a user's function. No router reads that.
+-- Whether one of some tables has got a column of a domain whose default calls a user's function. No router reads that for DDL.
 CREATE OR REPLACE FUNCTION zoneproof.took_unread_default(tables oid[], start bigint) RETURNS boolean STABLE
 RETURN EXISTS (SELECT FROM pg_depend d JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid)
     WHERE classid = 'pg_class'::regclass AND objid = ANY (tables) AND objsubid > 0 AND zoneproof.written_since(d.xmin, d.cmin, start)
