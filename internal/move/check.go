@@ -24,6 +24,7 @@ const awaitingSQL = `SELECT DISTINCT conrelid, conrelid::pg_catalog.regclass::te
 // checker is a Check at work.
 type checker struct {
 	*loader
+	trust            *trust
 	refused, untried int
 	// older has what objectsSQL gave at the start, if the cluster has a sequence.
 	older map[string]bool
@@ -34,7 +35,7 @@ type checker struct {
 // Check tries the dump's schema in a transaction that it rolls back, and lists all that is refused.
 func (l Load) Check(ctx context.Context) error {
 	return l.with(ctx, func(w *loader) error {
-		c := &checker{loader: w, filled: map[string]bool{}}
+		c := &checker{loader: w, trust: newTrust(w, w.rows), filled: map[string]bool{}}
 		if err := c.begin(ctx); err != nil {
 			return err
 		}
@@ -81,11 +82,14 @@ func (c *checker) begin(ctx context.Context) error {
 }
 
 func (c *checker) check(ctx context.Context, st *statement) error {
-	if st.isData() {
+	if c.trust.note(st); st.isData() {
 		if table := st.filledTable(); table != "" {
 			c.filled[table] = true
 		}
 		return nil
+	}
+	if err := c.trust.admit(ctx, st, []string{c.config.User}, writing); err != nil { // a check has no deputies
+		return explain(st, err)
 	}
 	refusal, err := c.judge(ctx, st)
 	if refusal == nil || err != nil {

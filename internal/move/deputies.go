@@ -23,8 +23,7 @@ const (
 	// deputysFirstDDL does as little as FirstDDL.
 	deputysFirstDDL = "ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC"
 
-	deputyAdvice = "A load works on another role's objects with that role's rights alone, and with none to another's table that has row security. " +
-		"If you trust every role's code with your own rights, add --accept-code."
+	deputyAdvice = "A load works on another role's objects with that role's rights alone, and with none to another's table that has row security. " + acceptAdvice
 )
 
 // lentSchemasSQL lists those of some schemas that the loader can let a deputy use.
@@ -49,10 +48,14 @@ func (s *steps) assign(ctx context.Context, st *statement) error {
 		return nil
 	}
 	s.owners.note(st)
+	s.trust.note(st)
 	owners, keyed := s.owners.needs(st), s.keyedToStrangers(st)
 	s.shared = s.shared || s.owners.newOwner(st.handover) != ""
 	if done, err := s.isDefined(ctx, st); done || err != nil {
 		return cmp.Or(err, s.workAs(s.client))
+	}
+	if err := s.requireTrust(ctx, st, owners, keyed); err != nil {
+		return err
 	}
 	if s.deputies[""] != nil || st.endsLoans() && len(owners) == 0 {
 		if err := s.settle(ctx); err != nil {
@@ -72,6 +75,26 @@ func (s *steps) assign(ctx context.Context, st *statement) error {
 		return s.depute(ctx, st, owners)
 	}
 	return s.workAs(s.client)
+}
+
+// requireTrust judges a statement by the session that assign will give it.
+func (s *steps) requireTrust(ctx context.Context, st *statement, owners []string, keyed []relation) error {
+	rights, most := owners, writing
+	switch {
+	case s.count < s.earlier.lastStep && !st.isData():
+		return nil
+	case s.count+1 < s.earlier.lastStep: // its rows are in, and are only looked for
+		most = planning
+	case len(keyed) > 0: // PostgreSQL works on each end as its owner, but for routing
+		most = routing
+		for _, owner := range s.owners.ownersOf(slices.Concat(keyed, st.referred())) {
+			rights = append(rights, cmp.Or(owner, s.config.User))
+		}
+	}
+	if len(rights) == 0 {
+		rights = []string{s.config.User}
+	}
+	return s.trust.admit(ctx, st, rights, most)
 }
 
 // isDefined is true if the ledger has a definition's step, so that none of it will run. Its objects may be gone by now.

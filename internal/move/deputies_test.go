@@ -2,6 +2,7 @@ package move_test
 
 import (
 	"io"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -52,15 +53,45 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 	trusting.AcceptCode = true
 	require.ErrorContains(t, trusting.Run(t.Context()), "the lodger's code has got")
 
+	// Where no deputy can do the work, the load stops before the lodger's code has run.
+	stops := func(t *testing.T, err error, object string) {
+		t.Helper()
+		require.ErrorContains(t, err, object+" belongs to lodger")
+		require.ErrorContains(t, err, "--accept-code")
+	}
+	ownersLast := func(dump string) string { // as releases up to 0.3.0 wrote it
+		return regexp.MustCompile(`(?m)^-- zoneproof: (ALTER|GRANT|REVOKE|SET).*`).ReplaceAllString(dump, "")
+	}
 	t.Run("a dump that names its owners last", func(t *testing.T) {
 		empty()
-		earlier := strings.ReplaceAll(own, "-- zoneproof: ALTER", "-- ALTER") // as releases up to 0.3.0 wrote it
-		knownbug.Expect(t, "load-runs-other-roles-code", load(earlier).Run(t.Context()), "the lodger's code has got")
+		stops(t, load(ownersLast(own)).Run(t.Context()), "lodger.boxes")
 	})
-	t.Run("a table that was there before", func(t *testing.T) {
+	t.Run("a check", func(t *testing.T) {
 		empty()
-		psql(t, url, `GRANT lodger, "Next door" TO CURRENT_USER;`+testdata(t, "lodgers.sql"))
-		knownbug.Expect(t, "load-runs-other-roles-code", load("INSERT INTO lodger.shelves VALUES (2);"+endOfDump).Run(t.Context()), "the lodger's code has got")
+		stops(t, load(own).Check(t.Context()), "lodger.boxes")
+		stops(t, load(ownersLast(own)).Check(t.Context()), "lodger.boxes")
+	})
+	psql(t, url, `GRANT lodger, "Next door" TO CURRENT_USER;`+testdata(t, "lodgers.sql"))
+	t.Run("a table that was there before", func(t *testing.T) {
+		psql(t, url, `CREATE FUNCTION lodger.peek() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM lodger.pry(); RETURN new; END'`)
+		for _, code := range []string{
+			"(k int CHECK (k > lodger.pry()))", "(k int, n int DEFAULT lodger.pry())", "(k lodger.size)", "(k int, n int GENERATED ALWAYS AS (lodger.pry()) STORED)",
+			"(k int); CREATE INDEX ON lodger.bin ((k + lodger.pry()))", "(k int CHECK (k::lodger.size > 0))",
+			"(k int); CREATE TRIGGER peek BEFORE INSERT ON lodger.bin FOR EACH ROW EXECUTE FUNCTION lodger.peek()",
+			"(k int); CREATE POLICY peek ON lodger.bin USING (k > lodger.pry()); ALTER TABLE lodger.bin ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+		} {
+			psql(t, url, "CREATE TABLE lodger.bin "+code+"; ALTER TABLE lodger.bin OWNER TO lodger")
+			stops(t, load("INSERT INTO lodger.bin VALUES (2);"+endOfDump).Run(t.Context()), "lodger.bin")
+			psql(t, url, "DROP TABLE lodger.bin; DROP SCHEMA zoneproof_load CASCADE")
+		}
+		for sql, object := range map[string]string{
+			"INSERT INTO lodger.shelves VALUES (2);": "lodger.shelf", "COPY house.rooms (k) FROM stdin;\n2\n\\.\n": "lodger.room",
+			"ALTER TABLE house.safe ADD FOREIGN KEY (box) REFERENCES lodger.boxes;": "lodger.boxes",
+			"CREATE INDEX ON lodger.names ((lodger.pry()));":                        "lodger.names", "UPDATE lodger.boxes SET k = k;": "lodger.boxes",
+		} {
+			stops(t, load(sql+endOfDump).Run(t.Context()), object)
+			psql(t, url, "DROP SCHEMA zoneproof_load CASCADE")
+		}
 	})
 	t.Run("a partition of another role's table", func(t *testing.T) {
 		const mixed = `CREATE TABLE next.flats (k int) PARTITION BY HASH (k);
@@ -69,8 +100,28 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 			ALTER TABLE lodger.flat OWNER TO lodger;
 			ALTER TABLE ONLY next.flats ATTACH PARTITION lodger.flat FOR VALUES WITH (MODULUS 1, REMAINDER 0);
 			COPY lodger.flat (k) FROM stdin;` + "\n1\n\\.\n"
-		psql(t, url, "DROP SCHEMA zoneproof_load CASCADE")
-		knownbug.Expect(t, "load-runs-other-roles-code", load(mixed+endOfDump).Run(t.Context()), "the lodger's code has got diary")
+		stops(t, load(mixed+endOfDump).Run(t.Context()), "lodger.flat")
+		psql(t, url, "DROP SCHEMA zoneproof_load CASCADE; ALTER TABLE next.flats ATTACH PARTITION lodger.flat FOR VALUES WITH (MODULUS 1, REMAINDER 0); INSERT INTO next.flats VALUES (1)")
+		kept := dumped(t, move.Dump{URL: url})
+		empty()
+		stops(t, load(kept).Run(t.Context()), "lodger.flat")
+	})
+	t.Run("other roles' tables with no code", func(t *testing.T) {
+		empty()
+		psql(t, url, `GRANT lodger TO CURRENT_USER; CREATE SCHEMA lodger AUTHORIZATION lodger; CREATE FUNCTION lodger.one() RETURNS int IMMUTABLE RETURN 1;
+			CREATE TABLE lodger.notes (k serial PRIMARY KEY CHECK (k > 0), id uuid DEFAULT gen_random_uuid(), at timestamptz DEFAULT now(), body text);
+			CREATE INDEX ON lodger.notes (length(lower(body))); CREATE VIEW lodger.ones AS SELECT lodger.one(); CREATE TABLE lodger.yours AS SELECT 1 AS k;
+			ALTER TABLE lodger.yours ADD CHECK (k = lodger.one()); ALTER TABLE lodger.notes OWNER TO lodger; ALTER VIEW lodger.ones OWNER TO lodger;
+			SELECT zoneproof.shard_table('lodger.notes', 'k'); SELECT zoneproof.global_index('lodger.notes', 'body')`)
+		require.NoError(t, load("INSERT INTO lodger.notes (body) VALUES ('a');"+endOfDump).Run(t.Context()))
+		plain := dumped(t, move.Dump{URL: url})
+		empty()
+		require.NoError(t, load(plain).Check(t.Context()))
+		require.NoError(t, load(ownersLast(plain)).Run(t.Context()))
+		require.Equal(t, "a\n", psql(t, url, "GRANT lodger TO CURRENT_USER; SELECT body FROM lodger.notes; CREATE MATERIALIZED VIEW lodger.seen AS SELECT 1; ALTER TABLE lodger.seen OWNER TO lodger"))
+		early := regexp.MustCompile(`(?m)^REFRESH .*`).ReplaceAllString(ownersLast(dumped(t, move.Dump{URL: url})), "")
+		empty()
+		stops(t, load(strings.Replace(early, "COPY ", "REFRESH MATERIALIZED VIEW lodger.seen;\nCOPY ", 1)).Run(t.Context()), "lodger.seen")
 	})
 }
 

@@ -50,12 +50,14 @@ const keepers = `
 	JOIN pg_depend ON (classid, refclassid, refobjid, deptype) = ('pg_class'::regclass, classid, member, 'a')`
 
 const keepersSQL = usersRoles + `
-	SELECT nspname, relname, pg_get_userbyid(keeper) FROM (` + keepers + `) AS kept JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = relnamespace ORDER BY 3`
+	SELECT nspname, relname, pg_get_userbyid(keeper), relowner <> keeper FROM (` + keepers + `) AS kept JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = relnamespace ORDER BY 3, 1`
 
 // early is that part of a dump.
 type early struct {
 	owners  []string
 	keepers map[relation]string
+	// holds says that a keeper has something that another role gets in the end.
+	holds bool
 	// opening lets the owners take their objects. It is due once the schemas are made.
 	opening []string
 	// lent has the rows of lentSQL.
@@ -86,7 +88,10 @@ func (w *dumper) listOwners(ctx context.Context) error {
 		return err
 	}
 	for _, row := range kept {
-		e.keepers[relation{row[0], row[1]}] = row[2]
+		e.keepers[relation{row[0], row[1]}], e.holds = row[2], e.holds || row[3] == "t"
+		if grant := forClusters("GRANT CREATE ON SCHEMA " + pgsql.Identifier(row[0]) + " TO " + pgsql.Identifier(row[2]) + ";"); !slices.Contains(e.opening, grant) {
+			e.opening = append(e.opening, grant)
+		}
 	}
 	e.lent, err = w.rows(ctx, lentSQL("true", "true"))
 	return err

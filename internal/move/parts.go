@@ -17,6 +17,7 @@ const ForgetSteps = dropLedger
 // progress, and keeps its steps on record, so that to run it again does nothing.
 func (l Load) RunPart(ctx context.Context) error {
 	l.Dump = io.MultiReader(l.Dump, strings.NewReader("\n"+endOfDump+"\n"))
+	l.AcceptCode = true // it names no owners, so that program has judged its code
 	return l.connected(ctx, func(w *loader) error {
 		steps := newSteps(w)
 		steps.bare = true // an earlier part may have made the tables

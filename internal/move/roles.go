@@ -54,6 +54,9 @@ func (w *dumper) createRoles(ctx context.Context) error {
 	for _, role := range roles {
 		w.write(UnlessThere(role[0]))
 	}
+	if len(roles) > 0 && !w.early.holds {
+		w.write(forClusters(ownersMark))
+	}
 	return nil
 }
 

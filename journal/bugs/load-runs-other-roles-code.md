@@ -1,4 +1,4 @@
-# `load` ran every role's code as the loader (partly open)
+# `load` ran every role's code as the loader
 
 **Found by** listing [the statements that have more rights](../decisions/whose-rights.md) than a table's owner.
 
@@ -25,11 +25,25 @@ A load that reads ahead keeps the rest of the dump's rows in `TMPDIR`.
 
 An independent reviewer found two faults in the fix. A key whose operator is in another schema was refused, so the referred table's owner is lent the schemas too. And deputies outlived a ledger that was dropped, so each load drops such roles first.
 
-**Still open.**
+**What no deputy can do.** A review of the known bugs showed a role reading the owner's table through the check of a table that was there before. Four kinds of statement still ran such code with more rights:
 
-- A dump by a release up to 0.3.0 names its owners only at its end, and its code runs as the loader. To read ahead for them would copy each such dump from its pipe to a disk, and could refuse one that loads today. That was not built.
-- So does that of tables which were there before the load, as for any client that writes them. A deputy would change what they store, such as a default of `current_user`.
-- A statement that joins two owners' tables can run both's code with the rights of both: attaching a partition, inheriting, or adding a foreign key to a table that is partitioned by an expression. So does a `COPY` into a tree of partitions by hash. PostgreSQL has no other way to do those.
-- `--check` folds expressions as the loader, in a transaction that loads no row and is rolled back.
+| Kind | Why |
+|---|---|
+| A dump by a release up to 0.3.0 | It names its owners only at its end. It also filled a role's materialized view with the loader's rights |
+| A table that was there before | A deputy would change what it stores, such as a default of `current_user` |
+| One that joins two owners' tables: a partition, a child, or a foreign key beside a partition key's expression | It needs the rights of both. A dump also leaves each partition with its root's owner until the end |
+| `--check` | It is one transaction of one session |
 
-**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, two subtests of `TestHardCases` on another role's code, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`. The subtests of the last, and that of row security, are expected to fail.
+Each now stops and asks for `--accept-code` (`move/trust.go`). Before a statement, the load asks the catalogs which of the tables that it reaches have code, and whether a definition
+names a routine, an operator or a type that has some (`move/code.go`). It goes on only if each such object's owner has the session's rights anyway. Built-ins that only compute, or draw an id or a time, are no code.
+
+That costs up to three queries for a statement, and none in a cluster with no other role. To learn an object's last owner, a load reads ahead into `TMPDIR`. It does so only once it has met code, in a script of `zoneproof dump` that has roles and may name that owner late.
+This release's scripts say when none is. One of 0.3.1 or 0.4.0 is read ahead for code that may be a partition's, or for any if no other role owns anything.
+
+The tests found one more fault: a dump gave a partition to its root's owner without letting that role create in the partition's schema, so the load failed with 42501. A dump now grants that for the while.
+
+**Left to the operator.** A script's own calls and `DO` blocks, and code that the loader's own tables call, are the loader's choice, and are not followed.
+
+**Still open.** A check that reads another role's table under row security needs `--accept-code`.
+
+**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, two subtests of `TestHardCases` on another role's code, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`. The subtest of row security is expected to fail.

@@ -41,6 +41,6 @@ Stock PostgreSQL does each of these too, but a promise of ours rules it out. The
 | Entry | Promise | A cure, and why it was not built |
 |---|---|---|
 | `import-passes-the-shutters` | L15: the two sides never both take writes | Refusing a cut-over without a superuser would shut out every managed source, and a superuser's later writes would still pass |
-| `load-runs-other-roles-code` | K2: users' code never runs with privilege | Refusing older dumps would break L10. A table that was there before could be loaded under its owner's deputy, which is untried |
+| `load-runs-other-roles-code` | K2: users' code never runs with privilege | Since fixed: a load stops at such code, and goes on with `--accept-code` |
 | `write-inside-an-upsert-stops-the-stream` | F12 and J4 | The crash is in PostgreSQL's decoding. We could only refuse index functions that write, which are already declared falsely |
 | `faults-in-turn-stop-the-stream` | P5 | See its entry |

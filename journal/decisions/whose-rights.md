@@ -81,7 +81,7 @@ every sequence is set again, and the roles are compared with shard 0's. So it ca
 
 ## What remains
 
-- `load` is a client, and uses logins in place of runners. [A few of its statements](../bugs/load-runs-other-roles-code.md) keep the loader's rights.
+- `load` is a client, and uses logins in place of runners. [A few of its statements](../bugs/load-runs-other-roles-code.md) would keep the loader's rights, so it stops at those that have another role's code.
 - A client that a reference table's policies limit lists its `FOR UPDATE` locks there as itself, so that it learns of no hidden row. It is [refused](../bugs/cascades-lock-runs-code-as-the-client.md) if it may not have named that table.
 
 A row of over 1 MB is measured with `to_json`, as its writer. That runs no other role's code, since a cast to `json` through a function is refused.

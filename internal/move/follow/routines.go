@@ -39,8 +39,8 @@ const lesserCodeSQL = `
 		UNION ALL SELECT t.oid::regtype::text, typowner, concat(conbin, ':funcid ', rngsubdiff::oid)
 		FROM pg_type t LEFT JOIN pg_constraint ON contypid = t.oid LEFT JOIN pg_range ON rngtypid = t.oid WHERE typtype IN ('d', 'r') AND typnamespace IN ` + schemas + `)
 	SELECT DISTINCT format('%s of %s', name, role::regrole) COLLATE "C"
-	FROM owned, regexp_matches(tree COLLATE "C", 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
-	WHERE NOT ((p.oid < 16384 OR lanname IN ('c', 'internal')) AND (provolatile = 'i' OR proname ~ '^(current_setting$|now$|timestamp|date)'))
+	FROM owned, regexp_matches(tree COLLATE "C", 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid
+	WHERE NOT (` + move.OnlyComputes + `)
 		AND EXISTS (SELECT FROM ` + relations + ` WHERE NOT pg_has_role(role, relowner, 'USAGE'))
 	ORDER BY 1`
 
