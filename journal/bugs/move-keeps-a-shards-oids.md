@@ -12,7 +12,14 @@ The first version stopped the move instead. A tester showed that any audit of dr
 
 An `oid` in a composite type or a range kept its number. Such a column is now an obstacle to every move, and to `shard_table` of a table that has rows.
 
-**Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number.
-A number that names nothing may come to name an object that its new shard makes later.
+**A second bug,** shown by a review of the known ones: a plain number that happened to be an object's OID was taken for that object, so a move or `shard_table` changed it in silence.
+Nothing in a row tells the two meanings apart. So the target now refuses to change a number, and names the column, unless the column's comment has `zoneproof: objects`. With `zoneproof: numbers`, it gets no legend.
+A row whose numbers mean the same on both shards moves as before.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` requires those refusals, and shows a plain number as a limit. Nothing tests a number that names an object only later.
+A change of type was weighed as the remedy. A view on the column prevents that, no one `reg*` type fits a column of several kinds, and a `regclass` of a dropped table can stop a move until it is erased. A comment has none of those faults, and dumps keep it.
+
+**Cost.** An audit table that holds `TG_RELID` in an `oid` column needs that comment once, before its next move.
+
+**Limits.** A number that names nothing may come to name an object that its new shard makes later. Dumps and the change stream carry each shard's own numbers.
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`. `TestRowsThatAMoveChangesOrStopsAt` requires the refusals, and both remedies. Nothing tests a number that names an object only later.

@@ -37,17 +37,31 @@ func TestRowsThatAMoveChangesOrStopsAt(t *testing.T) {
 		}
 	}
 
-	t.Run("a plain number in an oid column", func(t *testing.T) {
-		s, move := fill(t, "CREATE TABLE odd (k int, n oid, twin bigint);\nINSERT INTO odd SELECT KEY, n, n FROM generate_series(16384, 30000) AS n WHERE n::regclass::text = 'odd'")
-		const query = "SELECT n::bigint = twin FROM public.odd"
-		require.Equal(t, []string{"t"}, s.beneath(query))
-		require.NoError(t, move())
-		var err error
-		if after := s.beneath(query); len(after) != 1 || after[0] != "t" {
-			err = fmt.Errorf("%s gives %s", query, after)
-		}
-		knownbug.Limit(t, "move-keeps-a-shards-oids", err, "gives [f]")
-	})
+	const unknown = "run COMMENT ON COLUMN public.odd.n IS"
+	for meaning, kept := range devtest.InOrder(map[string]string{"numbers": "n::bigint = twin", "objects": "n::regclass = 'public.odd'::regclass"}) {
+		const numbers = `CREATE TABLE odd (k int, n oid, twin bigint) PARTITION BY LIST (twin);
+			CREATE TABLE odd_all PARTITION OF odd DEFAULT;
+			INSERT INTO odd SELECT KEY, n, n FROM generate_series(16384, 30000) AS n WHERE n::regclass::text = 'odd'`
+		declare := "COMMENT ON COLUMN public.odd.n IS 'zoneproof: " + meaning + "'"
+		query := "SELECT " + kept + " FROM public.odd"
+		t.Run("a move of an oid column with "+meaning, func(t *testing.T) {
+			s, move := fill(t, numbers)
+			require.ErrorContains(t, move(), unknown)
+			require.Equal(t, []string{"t"}, s.beneath(query))
+			s.exec("%s", declare)
+			require.NoError(t, move())
+			require.Equal(t, []string{"t"}, s.beneath(query))
+		})
+		t.Run("shard_table of an oid column with "+meaning, func(t *testing.T) {
+			const shard = "SELECT zoneproof.shard_table('odd', 'k')"
+			s := stageOn(t, c, 0)
+			s.exec("DROP TABLE IF EXISTS odd;\n%s", strings.ReplaceAll(numbers, "KEY", s.keysOn(1)[0]))
+			_, err := s.conn.Exec(t.Context(), shard)
+			require.ErrorContains(t, err, unknown)
+			s.exec("%s;\n%s", declare, shard)
+			require.Equal(t, []string{"t"}, s.beneath(query))
+		})
+	}
 
 	for name, nested := range devtest.InOrder(map[string]struct{ create, value string }{
 		"an oid in a row":   {"CREATE TYPE held AS (about oid)", "ROW('odd'::regclass)"},

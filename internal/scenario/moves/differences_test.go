@@ -53,9 +53,12 @@ const oddRows = `CREATE TYPE letter AS ENUM (LETTERS);
 	CREATE POLICY not_moves ON hashed USING (current_setting('application_name') <> 'zoneproof move');
 	CREATE TYPE entry AS (about regclass, body xml);
 	CREATE TABLE audit (k int, about oid, entry entry);
+	COMMENT ON COLUMN audit.about IS 'The table. zoneproof: objects';
 	INSERT INTO audit SELECT KEY, n, '(odd,<a/>)' FROM generate_series(16384, 22000) AS n WHERE n::regclass::text = n::text;
 	CREATE FUNCTION rate(int) RETURNS int IMMUTABLE RETURN 1;
 	CREATE TABLE filled (k int, form xml, n int, rate int GENERATED ALWAYS AS (rate(n)) STORED, band seg, near seg, bands seg[], terms tsquery, about oid, others oid[]);
+	COMMENT ON COLUMN filled.about IS 'zoneproof: objects';
+	COMMENT ON COLUMN filled.others IS 'zoneproof: objects';
 	CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.about := tg_relid; RETURN new; END';
 	CREATE TRIGGER sign BEFORE INSERT ON filled FOR EACH ROW EXECUTE FUNCTION sign();
 	INSERT INTO filled (k, form, band, near, bands, terms, others) VALUES (KEY, '<?xml version="1.0"?><a/>', '1234567 .. <7654321', '1.3(+-)0.1', '{1234567}', plainto_tsquery('simple', 'a b c'),

@@ -81,10 +81,16 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.users_oid(piece text) RETURNS oid
 STABLE RETURN CASE WHEN piece ~ '^[0-9]+$' THEN CASE WHEN piece::oid >= 16384 THEN piece::oid END END;
 
+-- What the comment of a column of type oid, or of that column in a table above, says that it holds: 'numbers', 'objects' or null.
+CREATE OR REPLACE FUNCTION zoneproof.meaning_of(relid oid, field name) RETURNS text
+STABLE RETURN (WITH RECURSIVE above (id) AS (SELECT relid UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = id)
+    SELECT min(substring(col_description(id, attnum) COLLATE "C" FROM 'zoneproof: (numbers|objects)')) FROM above JOIN pg_attribute ON attrelid = id AND attname = field);
+
 -- The expression for the legend of the row t, or null if its table never needs one.
 CREATE OR REPLACE FUNCTION zoneproof.legend_of(relid oid) RETURNS text
 STABLE RETURN (SELECT format('zoneproof.legend(ARRAY[%s], ARRAY[%s])', string_agg(quote_literal(attname), ', '), string_agg(format('t.%I::text', attname), ', '))
-    FROM pg_attribute WHERE attrelid = relid AND CASE WHEN attnum > 0 AND NOT zoneproof.is_plain(atttypid) THEN zoneproof.oid_form(atttypid) = 'number' END
+    FROM pg_attribute WHERE attrelid = relid AND CASE WHEN attnum > 0 AND NOT zoneproof.is_plain(atttypid) THEN
+        zoneproof.oid_form(atttypid) = 'number' AND zoneproof.meaning_of(relid, attname) IS DISTINCT FROM 'numbers' END
     HAVING count(*) > 0);
 
 -- Each column's text with this shard's OIDs. A number that names nothing stays, unless it would name a relation here: it then gets its top bit set.
@@ -117,6 +123,21 @@ BEGIN
     RETURN legend;
 END $$;
 
+-- The same for a row of some type. A plain number must stay, and an object's must not, so none changes unless its column says which it is.
+CREATE OR REPLACE FUNCTION zoneproof.local_numbers(type regtype, legend jsonb) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    numbers constant jsonb := zoneproof.read_legend(legend);
+    relid constant oid := (SELECT typrelid FROM pg_type WHERE oid = type);
+BEGIN
+    PERFORM zoneproof.refuse(format('column %2$I of %1$s has %3$s, which as an OID means something else on the row''s new shard. '
+            'If the column names objects, run COMMENT ON COLUMN %1$s.%2$I IS ''zoneproof: objects''. If it has plain numbers, write ''zoneproof: numbers''',
+            coalesce(pg_partition_root(relid), relid::regclass), key, left(sent, 100)), 'Then try again.')
+    FROM jsonb_each_text(numbers), LATERAL (SELECT string_agg(piece ->> 0, '' ORDER BY n) FROM jsonb_array_elements(legend -> key) WITH ORDINALITY AS pieces (piece, n)) AS whole (sent)
+    WHERE CASE WHEN sent <> value THEN zoneproof.meaning_of(relid, key) IS DISTINCT FROM 'objects' END;
+    RETURN numbers;
+END $$;
+
 -- The row that a line stands for on this shard. It checks domains, which may need the caller's search_path.
 CREATE OR REPLACE FUNCTION zoneproof.read_line(line text, INOUT whole anyelement)
 LANGUAGE plpgsql STABLE AS $$
@@ -128,7 +149,7 @@ BEGIN
     END IF;
     whole := pg_catalog.record_in(pg_catalog.textout(overlay(line PLACING '' FROM 1 FOR pg_catalog.length(legend))), pg_catalog.pg_typeof(whole), -1);
     IF pg_catalog.textne(legend, '') THEN
-        whole := pg_catalog.jsonb_populate_record(whole, zoneproof.read_legend(legend::pg_catalog.jsonb));
+        whole := pg_catalog.jsonb_populate_record(whole, zoneproof.local_numbers(pg_catalog.pg_typeof(whole), legend::pg_catalog.jsonb));
     END IF;
 END $$;
 
