@@ -106,6 +106,9 @@ func (l Load) compareDefaults(ctx context.Context, defaults []Default) error {
 	return fmt.Errorf("%w:%s\nGo on with --accept-settings. Then store them with ALTER DATABASE SET or ALTER ROLE SET, or give them in the application's URL", errOtherDefaults, &lines)
 }
 
+// Computes reports whether it can change what a check, an index or a materialized view gives.
+func (d Default) Computes() bool { return slices.Contains(computing, strings.ToLower(d.Name)) }
+
 // String leaves out the value of a custom setting, which may be a secret.
 func (d Default) String() string {
 	return d.Name + " is " + terse.Choose(strings.Contains(d.Name, "."), "set", strconv.Quote(d.Value)) + terse.Choose(d.Role == "", "", " for the role "+d.Role)

@@ -15,24 +15,27 @@ For any other role, these follow just after the cut-over (`follow/bolts.go`):
 |---|---|
 | New rows | A check, which new partitions inherit |
 | `TRUNCATE` | An empty child with a shutter of its own |
-| `DELETE` | A foreign key from that child, which cascades. With no key to refer to, a rule |
+| `DELETE` | A foreign key from that child, which cascades, and a rule, which also holds for a superuser who disables all triggers |
 
 **Failed attempts.** A check that was added before the cut-over waited for any long reader, and held up the live table. The foreign key alone refused a plain `TRUNCATE` with 0A000, where 0.3.0 gave 25006.
 
-**Cost.** A shut source refuses that DDL. With no event trigger, a few refusals have 0A000: `TRUNCATE` of partitions or with `ONLY`, and on a table with no key, `MERGE` or a `DELETE` in a `WITH`.
+**Cost.** A shut source refuses that DDL. With no event trigger, a few refusals have 0A000: `TRUNCATE` of partitions or with `ONLY`, `MERGE`, and a `DELETE` in a `WITH`.
 
 **Still open,** only with no event trigger. Writes with disabled triggers, or to a new partition, pass in the moment before the bolts are there. So they do if readers leave no moment for the check, which the command says.
-A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table. PostgreSQL gives an owner nothing else that outlasts those, but for a rule against the `DELETE`.
-On every table, that would turn each `MERGE`'s refusal from 25006 into 0A000.
+So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table, and whatever follows the dropping of a guard. PostgreSQL gives an owner nothing that outlasts those.
+
+**It is not silent.** To pass a shutter, a job must change it or make a table that has none. The cut-over notes the transaction that last changed each shutter, in a comment on the source. It ends by naming each table whose shutter is missing or has changed since, even if
+it was enabled again. `--cut-over` does the same at any later time. It can't tell whether the job wrote.
 
 | Cure | Why not |
 |---|---|
 | Refuse the cut-over while a role has the right | Every table has an owner, who may disable its triggers, and every server has a superuser, who may drop any guard. It would refuse all |
+| Keep the slot, and decode what came later | A forgotten slot fills the old server's disk, and the publication lacks a new partition |
 | Refuse it while such a job exists | A job shows only while it holds a lock, and those are outlasted already |
 | Refuse it without an event trigger | That leaves no way off a managed server that gives no such right, to spare a job that the manual says to stop |
 | Add the bolts within the pause | The check needs a lock that any long reader withholds, so such a source could never be cut over. They would have to be dropped again, under the same lock, to give writes back |
 | Revoke the rights to write, with the shutting | Superusers and `pg_write_all_data` pass, and so does a new partition. Every refusal would be 42501 in place of 25006, and the source would lose the grants that a return to it needs |
 | Make the database read-only by default, or let nobody connect | Open sessions keep their settings and any may override the first. The second stops reads, and not superusers |
 
-**Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest of a superuser's delete after an owner's move is expected to fail.
-An independent reviewer found it stricter than the test that it replaced: it failed with no wait for open DDL, with no checks, and with an event trigger that let `ALTER TABLE` pass.
+**Tests.** `TestAWriteThatPassesTheShuttersIsNamed` requires the warning, and is expected to fail at the write. `TestDisabledTriggersDoNotOpenTheSource` has a superuser's deletes too.
+An independent reviewer found the latter stricter than the test that it replaced: it failed with no wait for open DDL, with no checks, and with an event trigger that let `ALTER TABLE` pass.

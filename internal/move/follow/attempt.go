@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"zoneproof/internal/move"
+	"zoneproof/internal/terse"
 )
 
 var errMoved = errors.New("the source has been cut over, and refuses writes. If you are sure that no cluster takes them in its place, run " +
@@ -59,7 +61,8 @@ func (a *attempt) settle(ctx context.Context) error {
 	case err != nil:
 		return err
 	case shut && id != a.cluster.id:
-		return errMoved
+		warnings, err := a.source.tampered(ctx)
+		return errors.Join(errMoved, err, terse.Choose(len(warnings) == 0, nil, errors.New(strings.Join(warnings, "\n"))))
 	case id != "" && a.cluster.id != "" && id != a.cluster.id:
 		return errors.New("the source and the cluster belong to different moves: check both URLs")
 	case shut && a.cluster.stage != open:
@@ -124,6 +127,13 @@ func (a *attempt) finish(ctx context.Context) error {
 			err = a.cluster.exec(ctx, sql)
 		}
 	}
+	var left, passed []string
+	if err == nil {
+		left, err = a.emptyViews(ctx)
+	}
+	if err == nil {
+		passed, err = a.source.tampered(ctx)
+	}
 	if err == nil {
 		a.finished = true
 		err = a.cluster.exec(ctx, dropOwnSQL)
@@ -131,7 +141,8 @@ func (a *attempt) finish(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w\nThe cluster takes writes. Run the same command again, to drop the slot and validate the foreign keys", err)
 	}
-	a.say.Println("The move is complete.")
+	left = append(left, passed...)
+	a.say.Println(terse.Choose(len(left) == 0, "The move is complete.", "The move has ended, but leaves you this:\n  "+strings.Join(left, "\n  ")))
 	return nil
 }
 

@@ -22,14 +22,14 @@ const (
 				AND has_table_privilege(oid, 'REFERENCES') LIMIT 1))
 		FROM ` + relations + `, concat('zoneproof_follow.bolt_', oid) AS bolt WHERE relkind = 'r' AND to_regclass(bolt) IS NULL`
 
-	// A check refuses new rows, and a rule the deletes that reach no bolt. They need a lock that even readers would queue behind, so it is never waited for.
+	// A check refuses new rows, and a rule deletes, even those of a superuser who has disabled the foreign keys.
+	// They need a lock that even readers would queue behind, so it is never waited for.
 	missingChecks = `SELECT format('LOCK ONLY %1$s IN SHARE UPDATE EXCLUSIVE MODE; LOCK %2$s %1$s NOWAIT;
-			ALTER TABLE %1$s ADD CONSTRAINT %3$s CHECK (zoneproof_follow.admits()) %4$s NOT VALID;' || CASE WHEN leaves <@ keyed THEN '' ELSE
-			'CREATE OR REPLACE RULE zoneproof_follow AS ON DELETE TO %1$s DO ALSO SELECT zoneproof_follow.admits();' END,
+			ALTER TABLE %1$s ADD CONSTRAINT %3$s CHECK (zoneproof_follow.admits()) %4$s NOT VALID;
+			CREATE OR REPLACE RULE zoneproof_follow AS ON DELETE TO %1$s DO ALSO SELECT zoneproof_follow.admits();
+			ALTER TABLE ONLY %1$s ENABLE ALWAYS RULE zoneproof_follow',
 			oid::regclass, CASE relkind WHEN 'r' THEN 'ONLY' END, name, CASE relkind WHEN 'r' THEN 'NO INHERIT' END)
-		FROM ` + relations + `, concat('zoneproof_follow_', oid) AS name,
-			coalesce((SELECT array_agg(relid::oid) FROM pg_partition_tree(oid) WHERE isleaf), ARRAY[oid]) AS leaves,
-			(SELECT ARRAY(SELECT confrelid FROM pg_constraint WHERE connamespace = 'zoneproof_follow'::regnamespace)) AS bolts (keyed)
+		FROM ` + relations + `, concat('zoneproof_follow_', oid) AS name
 		WHERE relkind IN ('r', 'p') AND oid NOT IN (SELECT conrelid FROM pg_constraint WHERE conname = name::name)`
 	checkPatience = 3 * time.Second
 )

@@ -31,7 +31,7 @@ func (a *attempt) cutOver(ctx context.Context) error {
 			return a.applying(ctx, func(changes *applier) error {
 				changes.compared = true
 				c := &cutOver{applier: changes}
-				return inTurn(ctx, c.rehearse, c.closeIn, c.pause)
+				return inTurn(ctx, c.rehearse, c.closeIn, c.fillViews, c.pause)
 			})
 		})
 		if err != nil && !a.undecided && !errors.Is(err, errTakenOver) {
@@ -52,6 +52,9 @@ func (a *attempt) requireKnownDefaults(ctx context.Context) error {
 func (a *attempt) restamp(ctx context.Context) error {
 	stamp, tables, err := a.inspect(ctx, a.source)
 	if err != nil {
+		return err
+	}
+	if err := a.source.exec(ctx, sealSQL); err != nil {
 		return err
 	}
 	missing, err := a.source.texts(ctx, missingShutters)

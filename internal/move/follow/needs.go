@@ -68,6 +68,9 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	if err := f.requireTrustedCode(ctx, s); err != nil {
 		return plan{}, err
 	}
+	if err := f.announceViews(ctx, s); err != nil {
+		return plan{}, err
+	}
 	p, order, err := readPlan(ctx, s, f.Source)
 	if err != nil {
 		return plan{}, err
@@ -80,6 +83,7 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	trial := move.Load{
 		URL: f.URL, Dump: move.Whole(slices.Concat(p.makeRoles(), p.unforced())), Keys: p.Keys, Source: &order,
 		AcceptCollation: f.AcceptCollation, AcceptSettings: f.AcceptSettings, Progress: f.Progress,
+		AcceptCode: true, // which requireTrustedCode has judged
 		Checked: func(ctx context.Context, cluster *pgconn.PgConn) error {
 			return errors.Join(s.requireKeys(ctx, p.Keys), s.requireSameMeanings(ctx, cluster, earlier), requireComparable(ctx, cluster, tables))
 		},

@@ -71,6 +71,14 @@ const (
 			AND (mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND relation IN (SELECT oid FROM ` + relations + `)
 				OR locktype = 'object' AND classid = 'pg_namespace'::regclass AND objid IN ` + schemas + `)`
 
+	// sealSQL notes the transaction that last changed each shutter. To pass one, a job must change it, or make a table that has none.
+	sealSQL = `DO $$ BEGIN EXECUTE format('COMMENT ON TABLE zoneproof_follow.writers IS %L',
+		(SELECT coalesce(json_object_agg(tgrelid, xmin::text), '{}') FROM pg_trigger WHERE tgname = 'zoneproof_follow')); END $$`
+	tamperedSQL = `SELECT format('Since the cut-over, a job has made %s on the source, or changed its triggers. The cluster lacks whatever that wrote: compare the two.', oid::regclass)
+		FROM ` + relations + `, obj_description(to_regclass('zoneproof_follow.writers'), 'pg_class') AS seal
+		WHERE relkind = 'r' AND seal IS NOT NULL
+			AND NOT EXISTS (SELECT FROM pg_trigger t WHERE tgrelid = relations.oid AND tgname = 'zoneproof_follow' AND t.xmin::text = seal::jsonb ->> tgrelid::text) ORDER BY 1`
+
 	writersSQL = `SELECT coalesce('process ' || pid, 'a prepared transaction') FROM pg_locks WHERE relation = 'zoneproof_follow.writers'::regclass AND granted`
 )
 
@@ -153,5 +161,8 @@ func (s source) outlastDDL(ctx context.Context, deadline time.Time) error {
 	}
 	return err
 }
+
+// tampered gives a warning for each table that may have been written although the source is shut.
+func (s source) tampered(ctx context.Context) ([]string, error) { return s.texts(ctx, tamperedSQL) }
 
 func (s source) reopen(ctx context.Context) error { return s.exec(ctx, reopenSQL) }

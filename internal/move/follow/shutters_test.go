@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -67,12 +68,36 @@ func disableTriggers(t *testing.T, role string) {
 	assert.NotEmpty(t, refusal(t, source, attach))
 	assert.NotEmpty(t, refusal(t, source, "SET ROLE shop; DROP TABLE day1"))
 	assert.Empty(t, refusal(t, source, "BEGIN; DROP TABLE days CASCADE; ROLLBACK"), "a whole table may be dropped")
-	t.Run("a superuser's delete", func(t *testing.T) {
-		state := refusal(t, source, "ALTER TABLE bills DISABLE TRIGGER ALL; DELETE FROM bills")
-		if role == "shop" {
-			knownbug.Expect(t, "import-passes-the-shutters", terse.Choose(state == readOnly, nil, fmt.Errorf("the source says %q", state)), `says ""`)
+	for _, table := range []string{"bills", "loose", "doors", "days", "day1"} {
+		disable := "ALTER TABLE " + table + " DISABLE TRIGGER ALL; "
+		assert.Equal(t, readOnly, refusal(t, source, disable+"DELETE FROM "+table), table)
+		assert.Equal(t, readOnly, refusal(t, source, disable+"SET session_replication_role = replica; DELETE FROM "+table), table)
+		for _, sql := range []string{"WITH gone AS (DELETE FROM %s) SELECT", "MERGE INTO %s USING (SELECT) AS one ON true WHEN MATCHED THEN DELETE", "TRUNCATE %s"} {
+			assert.Contains(t, []string{readOnly, "0A000"}, refusal(t, source, disable+fmt.Sprintf(sql, table)), sql, table)
 		}
-		require.Equal(t, readOnly, state)
-	})
+	}
+	err = f.CutOver(t.Context())
+	require.ErrorIs(t, err, errMoved)
+	require.NotContains(t, err.Error(), "a job has")
 	psql(t, source, dropOwnSQL+"; INSERT INTO bills VALUES (3); TRUNCATE bills; DELETE FROM loose; "+attach)
+}
+
+func TestAWriteThatPassesTheShuttersIsNamed(t *testing.T) {
+	source, url := bothSides(t, `CREATE ROLE shop LOGIN REPLICATION; ALTER DATABASE postgres OWNER TO shop; SET ROLE shop;
+		CREATE TABLE bills (k int PRIMARY KEY); CREATE TABLE reports (k int PRIMARY KEY); CREATE TABLE days (k int PRIMARY KEY) PARTITION BY LIST (k)`)
+	var said strings.Builder
+	f := newFollow(t, strings.Replace(source, "postgres@", "shop@", 1), url)
+	f.Progress = &said
+	var written error
+	require.NoError(t, f.at(opened, func() {
+		written = execute(t.Context(), source, `SET ROLE shop; ALTER TABLE bills DISABLE TRIGGER USER; INSERT INTO bills VALUES (1);
+			ALTER TABLE bills ENABLE ALWAYS TRIGGER zoneproof_follow; CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1)`)
+	}).CutOver(t.Context()))
+	for _, words := range []string{said.String(), f.CutOver(t.Context()).Error()} {
+		require.Contains(t, words, "a job has made public.bills on the source, or changed its triggers")
+		require.Contains(t, words, "public.day1")
+		require.NotContains(t, words, "public.reports on")
+		require.NotContains(t, words, "The move is complete.")
+	}
+	knownbug.Expect(t, "import-passes-the-shutters", terse.Choose(written == nil, errors.New("the source took the write"), nil), "took the write")
 }

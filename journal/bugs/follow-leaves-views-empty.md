@@ -1,0 +1,16 @@
+# `load --follow` left every materialized view empty
+
+**Found by** an independent tester of the operator's tools, in release 0.4.0.
+
+**How it showed.** The cut-over said that the move was complete. Each read of a materialized view then got 55000, and so did `REFRESH ... CONCURRENTLY`.
+
+**Cause.** The schema comes from `pg_dump --schema-only`, which writes `WITH NO DATA`, and such a view's rows are not in the WAL.
+
+**Fix** (`follow/views.go`). Just before its pause, the cut-over refreshes each view that the source has filled, after those that it reads, under the source's time zone and its like. A failure stops the cut-over while the source still takes writes.
+
+The cluster's owner has every object by then, and row security is not yet forced. So a view could get rows that it can't get on the source. It is left empty if it, or a view or a `SECURITY DEFINER` routine that it
+depends on, belongs to a role that lacks some table's rights, or if forced row security may bind it. `--check` names those, and the cut-over ends by naming them in place of "The move is complete."
+
+**Cost.** A cut-over takes as long as the refreshes, though writes stop no longer. A view lacks the changes of the last moments. What a routine's body reads is known only if PostgreSQL records it, as for `pg_dump`.
+
+**Test.** `TestACutOverFillsViewsButWithNoHiddenRow`.
