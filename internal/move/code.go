@@ -51,7 +51,8 @@ var namedSQL = activeSQL + `
 		OR EXISTS (SELECT FROM pg_catalog.pg_type JOIN types ON id = oid WHERE typname IN (%s))`
 
 // tablesCodeSQL takes rows of a schema, a name and how far down to go, and then a use.
-// A check that the first table has too is that table's code, since PostgreSQL compares the two before it runs either.
+// Of the tables above those, only checks and partition keys apply. A check is the code of the table that it is inherited from,
+// and so of the first table if that has it too, since PostgreSQL compares the two before it runs either.
 var tablesCodeSQL = activeSQL + `,
 	reached (id, depth, first) AS (
 		SELECT c.oid, depth, first FROM (VALUES %s) AS named (space, name, depth, first)
@@ -59,23 +60,25 @@ var tablesCodeSQL = activeSQL + `,
 		WHERE nspname = space::name OR space = '' AND pg_catalog.pg_table_is_visible(c.oid)
 		UNION SELECT inhrelid, depth, false FROM reached JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_inherits ON inhparent = id
 		WHERE depth = 'heirs' OR depth = 'partitions' AND relkind = 'p'),
+	above (id) AS (SELECT id FROM reached UNION SELECT inhparent FROM above JOIN pg_catalog.pg_inherits ON inhrelid = id),
+	tables (id, first, whole) AS (SELECT id, pg_catalog.bool_or(first), pg_catalog.count(depth) > 0 FROM above LEFT JOIN reached USING (id) GROUP BY id),
 	uses (use) AS (SELECT %d)
 	SELECT DISTINCT nspname, relname, pg_catalog.pg_get_userbyid(relowner), c.oid IN (SELECT inhrelid FROM pg_catalog.pg_inherits), EXISTS (
 			SELECT FROM (
 				SELECT partexprs, 0 FROM pg_catalog.pg_partitioned_table WHERE partrelid = c.oid
-				UNION ALL SELECT conbin, 1 FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid AND (first OR NOT EXISTS (
+				UNION ALL SELECT conbin, 1 FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid AND coninhcount = 0 AND (first OR NOT whole OR NOT EXISTS (
 					SELECT FROM reached r JOIN pg_catalog.pg_constraint o ON o.conrelid = r.id WHERE r.first AND o.conname = k.conname AND NOT o.connoinherit
 						AND pg_catalog.pg_get_constraintdef(o.oid) = pg_catalog.pg_get_constraintdef(k.oid)))
-				UNION ALL SELECT tree, 1 FROM pg_catalog.pg_index, LATERAL (VALUES (indexprs), (indpred)) AS parts (tree) WHERE indrelid = c.oid OR indexrelid = c.oid
-				UNION ALL SELECT stxexprs, 1 FROM pg_catalog.pg_statistic_ext WHERE stxrelid = c.oid
+				UNION ALL SELECT tree, 1 FROM pg_catalog.pg_index, LATERAL (VALUES (indexprs), (indpred)) AS parts (tree) WHERE whole AND (indrelid = c.oid OR indexrelid = c.oid)
+				UNION ALL SELECT stxexprs, 1 FROM pg_catalog.pg_statistic_ext WHERE whole AND stxrelid = c.oid
 				UNION ALL SELECT adbin, CASE attgenerated WHEN '' THEN 2 ELSE 1 END
-					FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = c.oid
-				UNION ALL SELECT tree, 2 FROM pg_catalog.pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS parts (tree) WHERE polrelid = c.oid
+					FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE whole AND adrelid = c.oid
+				UNION ALL SELECT tree, 2 FROM pg_catalog.pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS parts (tree) WHERE whole AND polrelid = c.oid
 			) AS trees (tree, since) WHERE since <= use AND tree IS NOT NULL AND (` + calls("tree") + ` OR ` + mentions("tree", "type", "types") + ` OR tree::text ~ '[{]SUBLINK'))
-		OR use = 2 AND (reltype <> 0 AND reltype IN (TABLE types) OR EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND relkind <> 'm')
+		OR use = 2 AND whole AND (reltype <> 0 AND reltype IN (TABLE types) OR EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND relkind <> 'm')
 			OR EXISTS (SELECT FROM pg_catalog.pg_trigger JOIN routines ON id = tgfoid
 				WHERE tgrelid = c.oid AND NOT tgisinternal AND (NOT own OR ` + mentions("tgqual", "funcid", "routines WHERE active AND definite AND NOT own") + `)))
-	FROM uses, reached JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace ORDER BY 1, 2`
+	FROM uses, tables JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace ORDER BY 1, 2`
 
 // use is what a statement does with its tables. Each can run the code of those before it, and more.
 type use int

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
+	"zoneproof/internal/terse"
 )
 
 func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
@@ -76,12 +77,14 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 		psql(t, url, `CREATE FUNCTION lodger.peek() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM lodger.pry(); RETURN new; END'`)
 		for _, code := range []string{
 			"(k int CHECK (k > lodger.pry()))", "(k int, n int DEFAULT lodger.pry())", "(k lodger.size)", "(k int, n int GENERATED ALWAYS AS (lodger.pry()) STORED)",
+			"(k int CHECK (k > lodger.pry())) PARTITION BY LIST (k); CREATE TABLE lodger.heir PARTITION OF lodger.bin DEFAULT",
 			"(k int); CREATE INDEX ON lodger.bin ((k + lodger.pry()))", "(k int CHECK (k::lodger.size > 0))",
 			"(k int); CREATE TRIGGER peek BEFORE INSERT ON lodger.bin FOR EACH ROW EXECUTE FUNCTION lodger.peek()",
 			"(k int); CREATE POLICY peek ON lodger.bin USING (k > lodger.pry()); ALTER TABLE lodger.bin ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
 		} {
 			psql(t, url, "CREATE TABLE lodger.bin "+code+"; ALTER TABLE lodger.bin OWNER TO lodger")
-			stops(t, load("INSERT INTO lodger.bin VALUES (2);"+endOfDump).Run(t.Context()), "lodger.bin")
+			table := terse.Choose(strings.Contains(code, "heir"), "lodger.heir", "lodger.bin")
+			stops(t, load("INSERT INTO "+table+" VALUES (2);"+endOfDump).Run(t.Context()), "lodger.bin")
 			psql(t, url, "DROP TABLE lodger.bin; DROP SCHEMA zoneproof_load CASCADE")
 		}
 		for sql, object := range map[string]string{

@@ -42,5 +42,4 @@ Stock PostgreSQL does each of these too, but a promise of ours rules it out. The
 |---|---|---|
 | `import-passes-the-shutters` | L15: the two sides never both take writes | Refusing a cut-over without a superuser would shut out every managed source, and a superuser's later writes would still pass |
 | `load-runs-other-roles-code` | K2: users' code never runs with privilege | Since fixed: a load stops at such code, and goes on with `--accept-code` |
-| `write-inside-an-upsert-stops-the-stream` | F12 and J4 | The crash is in PostgreSQL's decoding. We could only refuse index functions that write, which are already declared falsely |
 | `faults-in-turn-stop-the-stream` | P5 | See its entry |
