@@ -10,7 +10,14 @@ import (
 )
 
 // To restart it would begin that replay again, and each winner in turn would run out of time.
-func TestAWinnerThatRunsOutOfTimeKeepsWhatItHasReplayed(t *testing.T) {
+func TestAWinnerThatRunsOutOfTimeKeepsWhatItHasReplayed(t *testing.T) { keepsWhatItHasReplayed(t, 0) }
+
+// Once replay has passed the first commit, it reads ahead to the last segment, and opens no other.
+func TestAWinnerThatHasReadAheadKeepsWhatItHasReplayed(t *testing.T) {
+	keepsWhatItHasReplayed(t, 1500*time.Millisecond)
+}
+
+func keepsWhatItHasReplayed(t *testing.T, headStart time.Duration) {
 	const started = "SELECT pg_postmaster_start_time()::text"
 	s := newStage(t, dev.Options{})
 	s.Kill(s.b.Name)
@@ -23,6 +30,7 @@ func TestAWinnerThatRunsOutOfTimeKeepsWhatItHasReplayed(t *testing.T) {
 		s.beneath(s.p).must("SELECT pg_switch_wal()")
 		s.insert(1)
 	}
+	time.Sleep(headStart)
 	s.Kill(s.p.Name)
 	s.Start(s.b.Name)
 	s.PrimaryAfter(0, s.p.Epoch)

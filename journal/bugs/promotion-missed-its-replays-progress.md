@@ -1,11 +1,14 @@
 # A winner that ran out of time could be restarted though its replay was getting on
 
-**Found by** a developer of the seats, when `TestAWinnerThatRunsOutOfTimeKeepsWhatItHasReplayed` failed once on starved cores.
+**Found by** a developer of the seats, when `TestAWinnerThatRunsOutOfTimeKeepsWhatItHasReplayed` failed on starved cores.
 
 **How it showed.** The promotion ended with no `ErrReplaying`, so PostgreSQL was restarted, and replayed its backlog again.
 
-**Cause,** by reading. Progress was judged by one look at the segment that replay has open, and it has none open between two. The failure did not repeat, so this is not proved.
+**Cause.** Progress was judged by the segment that replay has open. PostgreSQL decodes ahead of replay, so with little WAL left it has the last one open from the start.
+On a quick machine the test's election began before that, and on a slow one after.
 
-**Fix.** A promotion that waits looks every 100 ms, and keeps the furthest segment. One that ends sooner looks no more often than before.
+**A wrong guess** was that the one look had fallen between two segments. A watcher that looked every 100 ms failed in the same way, and was taken out again.
 
-**Test.** That one. No test can hold replay between two segments.
+**Fix.** The positions that the standby reports count as progress too. The segment still tells of one that doesn't answer.
+
+**Test.** `TestAWinnerThatHasReadAheadKeepsWhatItHasReplayed`.
