@@ -127,8 +127,8 @@ func (w *dumper) begin(ctx context.Context) error {
 	w.tail.Reset()
 	w.start.Reset()
 	w.defined.Reset()
-	err = w.writeTo(ctx, &w.head, w.listBodies, w.listTables, w.listConstants, w.listSequences, w.listOwners,
-		w.createRoles, w.section("pre-data"), w.withholdRoutines, w.setComputing, w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
+	err = w.writeTo(ctx, &w.head, w.listBodies, w.listTables, w.listConstants, w.listSequences, w.listOwners, w.listWithheld,
+		w.createRoles, w.section("pre-data"), w.setComputing, w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
 		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver, w.storeSettings)
 	}

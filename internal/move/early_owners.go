@@ -35,7 +35,7 @@ func lentSQL(tables, routines string) string {
 			AND NOT relrowsecurity AND (relkind IN ('r', 'p') OR relkind = 'v' AND NOT EXISTS (SELECT FROM pg_class WHERE relforcerowsecurity))
 			AND (c.oid, id) NOT IN (` + keepers + `) AND ` + tables + `
 		UNION ALL SELECT id, p.tableoid, p.oid, 'EXECUTE ON ROUTINE', p.oid::regprocedure::text FROM owners, pg_proc p
-		WHERE p.oid >= 16384 AND prosecdef AND proowner <> id AND pronamespace IN (TABLE spaces) AND has_schema_privilege(id, pronamespace, 'USAGE')
+		WHERE p.oid >= 16384 AND (prosecdef OR prokind = 'a' AND NOT has_function_privilege('public', p.oid, 'EXECUTE')) AND proowner <> id AND pronamespace IN (TABLE spaces) AND has_schema_privilege(id, pronamespace, 'USAGE')
 			AND has_function_privilege(id, p.oid, 'EXECUTE') AND ` + routines + `)
 	SELECT id::regrole::text, kind || ' ' || string_agg(name, ', ' ORDER BY name) FROM rights
 	WHERE kind IS NOT NULL AND (classid, objid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e') GROUP BY id, kind ORDER BY 1, 2`

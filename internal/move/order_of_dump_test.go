@@ -42,11 +42,15 @@ func TestADumpGivesNobodyMoreThanItsSourceDid(t *testing.T) {
 		psql(t, url, `CREATE ROLE leaver LOGIN PASSWORD 'secret' VALID UNTIL '2020-01-01'; CREATE ROLE web LOGIN PASSWORD 'secret' CONNECTION LIMIT 5 VALID UNTIL '2100-01-01';
 			CREATE TABLE cards (n int); INSERT INTO cards VALUES (1); CREATE TABLE visits (note text); INSERT INTO visits VALUES ('a visit');
 			CREATE FUNCTION erase() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM public.cards RETURNING n';
-			CREATE AGGREGATE heads(*) (sfunc = int8inc, stype = bigint, initcond = 0); REVOKE ALL ON ROUTINE erase, heads FROM PUBLIC`)
+			CREATE AGGREGATE heads(*) (sfunc = int8inc, stype = bigint, initcond = 0); CREATE TABLE events (id int PRIMARY KEY, name text);
+			CREATE FUNCTION late() RETURNS text SECURITY DEFINER RETURN (SELECT name FROM events GROUP BY id);
+			REVOKE ALL ON ROUTINE erase, heads, late FROM PUBLIC;
+			CREATE ROLE shop; GRANT shop TO CURRENT_USER; GRANT ALL ON SCHEMA public TO shop; GRANT ALL ON ROUTINE heads TO shop; SET ROLE shop;
+			CREATE FUNCTION one() RETURNS bigint LANGUAGE sql AS 'SELECT public.heads(*)'; CREATE TABLE splits (n int CHECK (n = one())); INSERT INTO splits VALUES (1)`)
 		script := dumped(t, move.Dump{URL: url})
 		require.Equal(t, "5\n", psql(t, single(t, script), "SELECT rolconnlimit FROM pg_roles WHERE rolname = 'web' AND rolvaliduntil > now()"))
 
-		psql(t, url, empty+"DROP ROLE leaver, web")
+		psql(t, url, empty+"DROP ROLE leaver, web, shop")
 		require.NoError(t, move.Load{URL: url, Dump: strings.NewReader(script), Progress: t.Output()}.Check(t.Context()))
 		start, _, _ := strings.Cut(script, "a visit")
 		require.Error(t, load(start))
@@ -67,14 +71,16 @@ func TestADumpGivesNobodyMoreThanItsSourceDid(t *testing.T) {
 		psql(t, url, `CREATE ROLE acme; GRANT acme TO CURRENT_USER; GRANT ALL ON SCHEMA public TO acme;
 			CREATE TABLE sales (tenant text, at timestamptz); INSERT INTO sales VALUES ('acme', '2030-05-17 21:00'), ('globex', '2030-05-18');
 			ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON sales USING (tenant = current_user); GRANT SELECT ON sales TO acme;
+			CREATE ROLE readers; GRANT readers TO CURRENT_USER; CREATE POLICY some_rows ON sales TO readers USING (tenant = 'globex');
+			ALTER TABLE sales FORCE ROW LEVEL SECURITY; CREATE MATERIALIZED VIEW before AS SELECT tenant FROM sales; CREATE MATERIALIZED VIEW next AS TABLE before;
 			SET ROLE acme; CREATE MATERIALIZED VIEW mine AS SELECT tenant, at::date FROM sales`)
-		const mine = "acme|2030-05-17\n"
-		require.Equal(t, mine, psql(t, url, "TABLE mine"))
+		const views, mine = "TABLE mine; TABLE next", "acme|2030-05-17\nglobex\n"
+		require.Equal(t, mine, psql(t, url, views))
 		script := dumped(t, move.Dump{URL: url})
-		require.Equal(t, mine, psql(t, single(t, script), "TABLE mine"))
-		psql(t, url, empty+"DROP ROLE acme; ALTER DATABASE zoneproof RESET ALL")
+		require.Equal(t, "acme|2030-05-17\n", psql(t, single(t, script), "TABLE mine"))
+		psql(t, url, empty+"DROP ROLE acme, readers; ALTER DATABASE zoneproof RESET ALL")
 		require.NoError(t, load(script))
-		require.Equal(t, mine, psql(t, url, "TABLE mine"))
+		require.Equal(t, mine, psql(t, url, views))
 		psql(t, url, empty)
 	})
 

@@ -84,21 +84,22 @@ func (c *client) unguarded(ctx context.Context, st *statement, sql string) (stri
 }
 
 // withheldSQL lists the routines that lend their owner's rights, and that not everybody may call. An aggregate lends the right to call its steps.
-const withheldSQL = `SELECT format('REVOKE ALL ON ROUTINE %s FROM PUBLIC;', oid::regprocedure) FROM pg_proc p
-	WHERE oid >= 16384 AND (prosecdef OR prokind = 'a') AND NOT has_function_privilege('public', oid, 'EXECUTE')
-		AND pronamespace::regnamespace::text NOT IN ('zoneproof', 'zoneproof_load')
-		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e') ORDER BY 1`
+const withheldSQL = `SELECT nspname, proname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+	WHERE p.oid >= 16384 AND (prosecdef OR prokind = 'a') AND NOT has_function_privilege('public', p.oid, 'EXECUTE')`
 
-// withholdRoutines comes before the rows. The dump's roles can log in by then, and a load may stop there.
-func (w *dumper) withholdRoutines(ctx context.Context) error {
-	if w.NoRoles {
-		return nil
-	}
-	statements, err := w.rows(ctx, withheldSQL)
-	for _, sql := range statements {
-		w.write(sql[0])
+func (w *dumper) listWithheld(ctx context.Context) error {
+	routines, err := w.rows(ctx, withheldSQL)
+	for _, row := range routines {
+		w.handover.withheld = append(w.handover.withheld, relation{row[0], row[1]})
 	}
 	return err
+}
+
+// withholds is true of a statement that takes one of those from PUBLIC. That can't wait: the dump's roles can log in by then, and a load may stop.
+func (h *handover) withholds(st *statement) bool {
+	grant := st.tree.GetGrantStmt()
+	return grant != nil && !grant.GetIsGrant() && grant.GetGrantees()[0].GetRoleSpec().GetRoletype() == pg.RoleSpecType_ROLESPEC_PUBLIC &&
+		slices.Contains(h.withheld, relationNamed(grant.GetObjects()[0].GetObjectWithArgs().GetObjname()))
 }
 
 // handover has the statements of pg_dump that wait for the end of the dump.
@@ -114,7 +115,13 @@ type handover struct {
 	// grants are those on the objects in schemas, and lastGrants those on schemas and by default.
 	objects, grants, schemas, lastGrants []string
 	// refreshes fill the materialized views, each of which must have its owner and its rights by then.
-	refreshes []string
+	refreshes []refresh
+	withheld  []relation
+}
+
+type refresh struct {
+	sql        string
+	isAnothers bool
 }
 
 // isBuiltIn is true of what a shard revokes by itself.
@@ -136,8 +143,10 @@ func (h *handover) take(st *statement) (now string) {
 	case st.isBuiltIn():
 		return ""
 	case st.tree.GetRefreshMatViewStmt() != nil:
-		h.refreshes = append(h.refreshes, sql)
+		h.refreshes = append(h.refreshes, refresh{sql, h.ownerIn(st.heading) != ""})
 		return ""
+	case h.withholds(st):
+		return sql
 	case st.tree.GetGrantStmt().GetObjtype() == pg.ObjectType_OBJECT_SCHEMA:
 		h.lastGrants = append(h.lastGrants, h.inGrantorsName(st, sql))
 		return ""
@@ -195,7 +204,7 @@ func borrow(roles []string) string {
 // to be able to use the schemas and create in them. Both hold only meanwhile.
 func (w *dumper) handOver(ctx context.Context) error {
 	if w.NoRoles {
-		w.refresh()
+		w.refresh(nil, nil)
 		return nil
 	}
 	schemas, err := w.rows(ctx, schemasSQL)
@@ -224,16 +233,29 @@ func (w *dumper) handOver(ctx context.Context) error {
 		forOthers("REVOKE ALL ON SCHEMA " + schemas[0][0] + " FROM " + others + ";")
 	}
 	w.write(slices.Concat(h.schemas, h.lastGrants, rights)...)
-	w.refresh()
-	forOthers("REVOKE " + others + " FROM CURRENT_USER;")
-	w.write(ownersRights...)
+	if others == "" {
+		w.refresh(nil, ownersRights)
+	} else {
+		w.refresh([]string{borrow(roles)}, append([]string{"REVOKE " + others + " FROM CURRENT_USER;"}, ownersRights...))
+	}
 	return err
 }
 
-// refresh lets row security hide from each view what it hides from that view's owner.
-func (w *dumper) refresh() {
+// refresh lets row security hide from each view what it hides from that view's owner. So the loader's own views need it to have just the roles
+// that it will keep, and the others' need it to borrow theirs. It has borrowed them at the start, and has given them back at the end.
+func (w *dumper) refresh(borrowing, givingBack []string) {
 	if len(w.handover.refreshes) > 0 {
 		w.write("SET row_security = on;")
-		w.write(w.handover.refreshes...)
+	}
+	borrowed := true
+	for _, view := range w.handover.refreshes {
+		if view.isAnothers != borrowed {
+			borrowed = view.isAnothers
+			w.write(terse.Choose(borrowed, borrowing, givingBack)...)
+		}
+		w.write(view.sql)
+	}
+	if borrowed {
+		w.write(givingBack...)
 	}
 }

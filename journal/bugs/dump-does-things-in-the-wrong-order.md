@@ -12,6 +12,10 @@
 
 **A wrong guess** was that the guarded block would do on a cluster too. A cluster takes a role's limits only in a statement of their own, so a load now asks whether the role exists, and sends the statement bare.
 
+**The first fix caused three bugs,** which an independent tester of it found. It wrote each early `REVOKE` after the tables, but `pg_dump` makes a function that rests on a primary key after the rows,
+so such a dump loaded nowhere. Now `pg_dump`'s own `REVOKE` stays where it is. A withheld aggregate was not lent to the role whose check calls it.
+And the owner's views were filled before it had its memberships, so that one was empty in silence. The loader now has just the roles that it will keep while it fills its own views.
+
 **Not chosen.** To give roles `LOGIN` only at the end would need a record of which the script has made, and would not stop a role that was there before.
 `search_path`, `xmloption`, `array_nulls` and `standard_conforming_strings` are not set early, since they would change how the dump's own text is read.
 

@@ -14,6 +14,7 @@ import (
 
 // viewsSQL lists those that the source has filled, each after those that it reads. One is barred if it could get rows that it can't get there:
 // if it reads through an object of a role that lacks some table's rights, or that forced row security binds, or reads a view that is empty.
+// Its own owner counts all along the way, since functions and a view with security_invoker run as that. A built-in may run a query too.
 const viewsSQL = `
 	WITH RECURSIVE uses (class, id, used_class, used) AS (
 		SELECT 'pg_class'::regclass::oid, ev_class, refclassid, refobjid FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
@@ -28,8 +29,10 @@ const viewsSQL = `
 	forced AS (SELECT oid FROM pg_class WHERE relrowsecurity AND relforcerowsecurity)
 	SELECT view::regclass::text, (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = view), bool_or(
 		EXISTS (SELECT FROM ` + relations + ` WHERE relkind IN ('r', 'p') AND NOT pg_has_role(role, relowner, 'USAGE'))
-		OR EXISTS (SELECT FROM forced WHERE (class, id) = ('pg_class'::regclass, oid) OR class = 'pg_proc'::regclass)
-			AND NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = role)
+		OR EXISTS (SELECT FROM forced WHERE (class, id) = ('pg_class'::regclass, oid) OR class = 'pg_proc'::regclass OR EXISTS (
+				SELECT FROM pg_rewrite, regexp_matches(ev_action::text, ':funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid
+				WHERE (class, id) = ('pg_class'::regclass, ev_class) AND proname ~ '_to_xml|^ts_(stat|rewrite)$'))
+			AND NOT (SELECT bool_and(rolsuper OR rolbypassrls) FROM pg_roles WHERE oid IN (role, (SELECT relowner FROM pg_class WHERE oid = view)))
 		OR EXISTS (SELECT FROM pg_class WHERE (class, id) = (tableoid, oid) AND NOT relispopulated))
 	FROM reached GROUP BY view ORDER BY count(DISTINCT id), 1`
 
@@ -76,10 +79,12 @@ func (c *cutOver) fillViews(ctx context.Context) error {
 // fill computes as the sessions of the view's owner do on the source.
 func (c *cutOver) fill(ctx context.Context, v view) error {
 	var sql strings.Builder
+	definitions := strings.ToLower(strings.Join(c.cluster.plan.statements(), "\n"))
 	for _, role := range []string{"", v.Owner} {
 		for _, d := range c.cluster.plan.Defaults {
-			if d.Role == role && d.Computes() {
-				fmt.Fprintf(&sql, "SET LOCAL %s = %s; ", d.Name, pgsql.Literal(d.Value))
+			isNamedCustom := strings.Contains(d.Name, ".") && strings.Contains(definitions, strings.ToLower(d.Name))
+			if d.Role == role && (d.Computes() || isNamedCustom || d.Name == "lc_monetary") {
+				fmt.Fprintf(&sql, "SET LOCAL %s = %s; ", pgsql.Identifier(d.Name), pgsql.Literal(d.Value))
 			}
 		}
 	}
