@@ -32,3 +32,9 @@ on a router that lags, a revoked role is then refused by the next statement. Wit
 **Not taken.** Asking a backend at each call needs no new format, but then `status` and `vouch` would not work for a role that is set, just when they are needed.
 
 **Tests.** `TestOnlyAMemberActsAsARole` and `TestACatalogThatLostItsGroupsProvesNoRole`.
+
+## The fix closed a migration's session
+
+**Found by** an independent tester of that fix. A migration held an advisory lock, made a role and took it, all in one transaction, and took another lock. The backend that holds a session's locks
+can't see that role, so its `SET ROLE` failed, and the locks went with it. After DDL, a role that the committed catalog doesn't prove is now kept from that backend, and a lock whose key asks for
+the current role gets 0A000. `for advisory locks`, in `TestOnlyAMemberActsAsARole`, shows it.

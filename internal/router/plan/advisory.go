@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 
 	"zoneproof/internal/sql/effect"
@@ -73,8 +74,10 @@ func (l lockUses) checkApart(message proto.Message) {
 		looksUp = strings.HasPrefix(ast.NameOf(node.GetNames()).Builtin(), "reg")
 	case *pg.SQLValueFunction:
 		looksUp = node.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA
+		l.AddIf(slices.Contains(currentRoles, node.GetOp()), effect.LockUsesRole)
 	case *pg.FuncCall:
 		name := ast.NameOf(node.GetFuncname()).Builtin()
+		l.AddIf(name == "current_user" || name == "getpgusername", effect.LockUsesRole)
 		looksUp = readsCatalog(name) && !strings.Contains(name, "_advisory_") || strings.HasPrefix(name, "current_schema")
 		if name == "current_setting" || backendFunctions[name] {
 			l.Refuse(errLockApart)
@@ -83,3 +86,5 @@ func (l lockUses) checkApart(message proto.Message) {
 	l.AddIf(looksUp, effect.LockUsesSchema)
 	ast.EachChild(message, l.checkApart)
 }
+
+var currentRoles = []pg.SQLValueFunctionOp{pg.SQLValueFunctionOp_SVFOP_CURRENT_ROLE, pg.SQLValueFunctionOp_SVFOP_CURRENT_USER, pg.SQLValueFunctionOp_SVFOP_USER}

@@ -36,7 +36,7 @@ func (co *Coordinator) Irrevocably(run func() error) error {
 
 // RunOnLocks runs a statement that takes or frees the session's advisory locks.
 func (s *State) RunOnLocks(p *plan.Plan, steps []wire.Step) error {
-	return s.Locks.Run(p, steps, advisory.Transaction{Locks: s.Tx.advisory, DDL: s.Tx.ddl})
+	return s.Locks.Run(p, steps, advisory.Transaction{Locks: s.Tx.advisory, DDL: s.Tx.ddl, NewRole: s.Tx.ddl && !s.ProvesRole(s.Settings())})
 }
 
 // lockPart returns the part that holds those, or nil.

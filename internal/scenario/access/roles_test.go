@@ -110,6 +110,11 @@ func TestOnlyAMemberActsAsARole(t *testing.T) {
 		blue, green := logIn("blue", "role=team"), logIn("green", "role=team")
 		require.Equal(t, "t f", blue.must(lock)+" "+green.must(lock))
 		require.Equal(t, "t t", blue.must("SET ROLE NONE", lock)+" "+green.must("SET ROLE NONE", lock))
+
+		owner.must("SELECT pg_advisory_lock(1)", "BEGIN; CREATE ROLE migrator; GRANT migrator TO CURRENT_USER; SET LOCAL ROLE migrator")
+		require.Equal(t, "t", owner.must("SELECT pg_try_advisory_lock(2)"), "the holder can't see that role")
+		owner.refused("0A000", lock)
+		require.Equal(t, "t", owner.must("ROLLBACK", "SELECT pg_advisory_unlock(1) AND pg_advisory_unlock(2)"))
 	})
 
 	run("for LISTEN", func(owner client) {

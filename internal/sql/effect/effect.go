@@ -229,6 +229,8 @@ const (
 	SessionLock
 	// LockUsesSchema is for such a statement that looks something up in the catalogs.
 	LockUsesSchema
+	// LockUsesRole is for one that asks for the current role.
+	LockUsesRole
 	// Configures only calls set_config, on its literals and parameters.
 	Configures
 	// AddressesRows uses ctid, or anything else that has meaning only within one shard.

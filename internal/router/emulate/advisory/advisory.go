@@ -101,6 +101,8 @@ func (l *Locks) Holder() Holder { return l.holder }
 type Transaction struct {
 	// Locks says that it may hold advisory locks of its own, and DDL that it has changed the schema.
 	Locks, DDL bool
+	// NewRole says that the session's role may rest on that DDL, which the holder can't see.
+	NewRole bool
 }
 
 // Run runs a statement that takes or frees some.
@@ -108,11 +110,14 @@ func (l *Locks) Run(p *plan.Plan, steps []wire.Step, beside Transaction) error {
 	if beside.Locks {
 		return ErrBothKinds
 	}
-	if beside.DDL && p.Has(effect.LockUsesSchema) {
+	if beside.DDL && p.Has(effect.LockUsesSchema) || beside.NewRole && p.Has(effect.LockUsesRole) {
 		return errLockAfterDDL
 	}
 	l.session.Output().FlushIfDue()
 	given := l.session.Settings()
+	if beside.NewRole {
+		given = given.Like(setting.Role, new(setting.Values))
+	}
 	if l.Held() || given.Get("lock_timeout", "0") != "0" || given.Get("statement_timeout", "0") != "0" {
 		return l.try(steps, given)
 	}
