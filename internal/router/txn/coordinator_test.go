@@ -44,7 +44,6 @@ func (c *fakeCluster) Topology() *topology.Topology { return c.view.Topology() }
 func (c *fakeCluster) Map() *owners.Map             { return c.view.Map() }
 func (c *fakeCluster) Shard(i int) fleet.Shard      { return c.view.Shard(i) }
 func (c *fakeCluster) LatestVouch(int) uint64       { return 0 }
-func (c *fakeCluster) Unmigrated(int) bool          { return false }
 func (c *fakeCluster) Settled(int) wal.LSN          { return 0 }
 
 func (c *fakeCluster) Primary(_ context.Context, shard int, _ *fleet.Ticket) (Stream, error) {

@@ -28,7 +28,6 @@ type View interface {
 	Catalog() *catalog.Catalog
 	LatestCatalog(ctx context.Context) *catalog.Catalog
 	Shard(index int) fleet.Shard
-	Unmigrated(revision int) bool
 }
 
 // State is what one PostgreSQL backend would know of its client.

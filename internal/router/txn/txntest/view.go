@@ -55,9 +55,6 @@ func (v *View) LatestCatalog(context.Context) *catalog.Catalog { return v.Held }
 // Shard is that of a txn.View.
 func (v *View) Shard(int) fleet.Shard { return fleet.Shard{Admitting: true} }
 
-// Unmigrated finds no such shard.
-func (v *View) Unmigrated(int) bool { return false }
-
 // KeyOn returns the smallest key of t that is on a shard.
 func (v *View) KeyOn(shard int) (key int64) {
 	for v.Owners.ShardOf(topology.HashInteger(key)) != shard {
