@@ -56,6 +56,8 @@ func TestOnlyAMemberActsAsARole(t *testing.T) {
 	run("on a router that lags", func(owner client) {
 		owner.must("CREATE ROLE search LOGIN PASSWORD 'pw'")
 		search := logIn("search")
+		neighbour := connect(t, c.URL(1)) // another router's sessions could be listed too late
+		neighbour.must("SELECT 'private'")
 		lagging(func() {
 			for _, sql := range []string{operate, consume, "SELECT zoneproof.sweep_global_indexes()", "SET ROLE on_call"} {
 				owner.must("GRANT on_call TO search")
@@ -65,8 +67,8 @@ func TestOnlyAMemberActsAsARole(t *testing.T) {
 			}
 			owner.must("GRANT on_call TO search")
 			search.must(operate)
-			owner.must("REVOKE on_call FROM search /* private */")
-			err := search.Exec(t.Context(), fmt.Sprint("SELECT query::int FROM pg_stat_activity WHERE pid = ", owner.PID())).Close()
+			owner.must("REVOKE on_call FROM search")
+			err := search.Exec(t.Context(), fmt.Sprint("SELECT query::int FROM pg_stat_activity WHERE pid = ", neighbour.PID())).Close()
 			require.ErrorContains(t, err, activity.Hidden)
 		})
 	})

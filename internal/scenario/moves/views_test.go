@@ -113,7 +113,7 @@ func skipsNoRowOfAStepThatWasGivenUp(s *stage, c *devtest.Cluster) {
 	key := s.keysOn(0)[2]
 	s.exec("INSERT INTO seats VALUES (%s, 7)", key)
 	mended := c.StopAt(stop.AfterMend)
-	moving := s.start("isolate('orders', %s, 1, max_hold => '2s')", key)
+	moving := s.start("isolate('orders', %s, 1, %s)", key, patient)
 	release := mended()
 	pids := s.beneath("SELECT pid FROM pg_locks WHERE relation = 'zoneproof.holdings'::regclass AND mode = 'ExclusiveLock' AND zoneproof.this_shard() = 0")
 	require.Len(s.t, pids, 1)
