@@ -1,6 +1,6 @@
 # Late consumers, and `oid` columns
 
-**What remains is a [stated limit](../../docs/promises.md#assumptions).** [The review](../decisions/limits-or-bugs.md) says why.
+**What remains is a stated limit,** of [the stream](../../docs/changes.md) and of [`oid` columns](../../docs/sql.md#audit-triggers). [The review](../decisions/limits-or-bugs.md) says why.
 
 **Found by** a review of release 0.3.0, which counted documented limits as bugs. No fix was built. [The stream's limits](../decisions/stream-limits.md) has what was weighed.
 

@@ -26,7 +26,7 @@ The second review ran the stock cases for reads, triggers, draws and subqueries 
 | `second-vouch-lowers-positions`, `slow-clock-barred-earlier-moments` | No fix. Two histories leave the same files | The rules' preamble names the clocks |
 | `restore-has-a-later-setval` | Stock gave 1001 after a later `setval` to 1000. With several shards no fix is possible. It leaves a gap, never a repeat | PostgreSQL allows gaps |
 | `concurrent-commits-in-two-orders`, `replicas-block-grows-stale` | Stock, on a standby | P3 and the contract state both |
-| `limits-of-the-stream` | Stock takes a made-up position in silence, and drops a late slot. Four bytes don't say whether they are an object or a number | P5 states the retention, and W13 the position |
+| `limits-of-the-stream` | Stock drops a late slot. Four bytes don't say whether they are an object or a number. Two that were closed with these proved curable: [another shard's position](../bugs/shard-takes-another-shards-position.md) is now refused, and [a move changes no plain number](../bugs/move-keeps-a-shards-oids.md) | P5 states the retention |
 | `after-triggers-draw-out-of-order`, `write-draws-before-its-defaults` | Stock. One `UPDATE` fired as 312 and as 123, and one `INSERT` drew abab or aabb, by its plan | H13 covers an insert's own serials, which do rise |
 | `order-of-copies-splits-subquery` | Stock. In parallel plans a view's sum differed from itself in 20 of 20 runs | |
 | `serials-fall-between-routers` | No fix. Two inserts that share no process can't be ordered without a message, and waiting for one breaks A4 | H22 |
@@ -36,10 +36,10 @@ The second review ran the stock cases for reads, triggers, draws and subqueries 
 
 ## Where the second review disagreed
 
-Stock PostgreSQL does each of these too, but a promise of ours rules it out. They stay [known issues](../../docs/known-issues.md).
+Stock PostgreSQL does each of these too, but a promise of ours rules it out. They stayed [known issues](../../docs/known-issues.md).
 
 | Entry | Promise | A cure, and why it was not built |
 |---|---|---|
-| `import-passes-the-shutters` | L15: the two sides never both take writes | Refusing a cut-over without a superuser would shut out every managed source, and a superuser's later writes would still pass |
+| `import-passes-the-shutters` | L15: the two sides never both take writes | Refusing a cut-over without a superuser would shut out every managed source. Since narrowed: a superuser's later deletes are refused, and the command names the tables that a job could have written |
 | `load-runs-other-roles-code` | K2: users' code never runs with privilege | Since fixed: a load stops at such code, and goes on with `--accept-code` |
 | `faults-in-turn-stop-the-stream` | P5 | See its entry |
