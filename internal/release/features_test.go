@@ -155,7 +155,7 @@ func (c *cluster) requireJobHeard(job int) {
 
 func (c *cluster) requireJobsAndHalls(jobs int) {
 	require.Len(c.t, c.query("TABLE open_halls"), 3)
-	require.Equal(c.t, []string{"t"}, c.query(`SELECT async FROM zoneproof.indexes WHERE "column" = 'payer'`))
+	require.Equal(c.t, []string{"t"}, c.query(`SELECT async FROM zoneproof.indexes WHERE "column" = 'payer' AND "table"::text ~ 'jobs'`))
 	require.Len(c.t, c.query("SELECT indexname FROM pg_indexes WHERE indexdef LIKE '%USING bloom%'"), 1)
 	c.query("SET zoneproof.read_from = 'replica'")
 	for job := 1; job <= jobs; job++ {
