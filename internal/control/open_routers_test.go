@@ -1,0 +1,81 @@
+package control_test
+
+import (
+	"errors"
+	"net"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/provision"
+	"zoneproof/internal/terse"
+	"zoneproof/internal/topology"
+)
+
+// Each part is expected to fail.
+func TestOpenBugsOfReplacedRouters(t *testing.T) {
+	t.Parallel()
+	s := controltest.Start(t, controltest.Options{Shards: 1})
+	ctx := t.Context()
+	connect := func(t require.TestingT, url string) *pgx.Conn {
+		conn, err := pgx.Connect(ctx, url)
+		require.NoError(t, err)
+		return conn
+	}
+	kept, other := connect(t, s.URLs[0]), connect(t, s.URLs[2])
+	defer func() { _, _ = kept.Close(ctx), other.Close(ctx) }()
+	isListed := func(t require.TestingT) (listed bool) {
+		require.NoError(t, other.QueryRow(ctx, "SELECT count(*) = 1 FROM pg_stat_activity WHERE pid = $1", kept.PgConn().PID()).Scan(&listed))
+		return listed
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.True(t, isListed(t)) }, controltest.Patience, tick)
+
+	// It is refused until the successor's host answers.
+	retire := func(zone topology.Zone) (err error) {
+		for deadline := time.Now().Add(controltest.Patience); time.Now().Before(deadline); time.Sleep(tick) {
+			if _, err = controltest.Operate(s.Binary, filepath.Join(s.Dir, provision.OperatorDir), "machine", "retire", s.Machine(zone, controltest.RouterMachine)); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	added := addMachine(s, 0, 9, 0, "--router")
+	require.NoError(t, retire(0))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		conn, err := pgx.Connect(ctx, s.URLs[0])
+		if err == nil {
+			_ = conn.Close(ctx)
+		}
+		require.ErrorIs(t, err, syscall.ECONNREFUSED)
+	}, controltest.Patience, tick, "the old router takes no clients")
+
+	t.Run("a retired router's client", func(t *testing.T) {
+		require.NoError(t, kept.Ping(ctx))
+		knownbug.Expect(t, "retired-routers-clients-are-unseen", terse.Choose(isListed(t), nil, errors.New("it is not listed")), "not listed")
+	})
+	t.Run("a new door's routers", func(t *testing.T) {
+		folder := filepath.Join(t.TempDir(), "door")
+		s.Run("door", "init", "--dir", s.Dir, "--out", folder)
+		written, err := topology.Read(filepath.Join(folder, topology.File))
+		require.NoError(t, err)
+		knownbug.Expect(t, "new-door-gets-only-retired-routers", terse.Choose(written.Machine(added) == nil, errors.New("it lacks the new router"), nil), "lacks the new router")
+	})
+	t.Run("a successor that cannot start", func(t *testing.T) {
+		stuck := listMachine(s, 1, 9, 0, "--router")
+		routers := s.Await("its router is listed", func(status *api.Status) bool { return status.Topology.Machine(stuck) != nil }).Topology.Routers
+		port, err := net.Listen("tcp", routers[len(routers)-1].Address)
+		require.NoError(t, err)
+		defer func() { _ = port.Close() }()
+		s.Start(topology.HostName(stuck))
+		refusal := retire(1)
+		knownbug.Expect(t, "retire-trusts-a-router-that-never-ran", terse.Choose(refusal == nil, errors.New("the only router that serves was retired"), nil), "was retired")
+	})
+}

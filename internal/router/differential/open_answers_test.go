@@ -1,0 +1,207 @@
+package differential
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/terse"
+)
+
+// Each part is expected to fail.
+func TestOpenBugsOfPlainSQL(t *testing.T) {
+	t.Parallel()
+	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
+		"a batch's timeout":                 testTimeoutInABatch,
+		"a batch's times":                   testStatementTimesOfABatch,
+		"a history of old values":           testHistoryOfOldValues,
+		"a materialized view of statistics": testMaterializedStatistics,
+		"a snapshot that begins with COPY":  testCopyBeginsASnapshot,
+		"a trigger that a block made":       testTriggersMadeInABlock,
+		"a variable named notify":           testVariableNamedNotify,
+		"the most parameters":               testTheMostParameters,
+		"a listener that flushes":           testListenerThatFlushes,
+		"pg-boss's options":                 testOptionsOfPGBoss,
+		"pg_dump":                           testStockDumps,
+	})
+}
+
+func (c client) try(sql string) error { return c.conn.Exec(c.t.Context(), sql).Close() }
+
+// A client's statement gets statement_timeout once, so it can't be canceled later than twice that.
+func testTimeoutInABatch(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE naps (k bigint PRIMARY KEY, v int DEFAULT 0) WITH (autovacuum_enabled = off); SELECT zoneproof.shard_table('naps', 'k'); INSERT INTO naps SELECT generate_series(1, 99)")
+	keys := slices.Concat(c.must(`SELECT k FROM (SELECT k, zoneproof.shard_of(k) AS shard, rank() OVER (PARTITION BY zoneproof.shard_of(k) ORDER BY k)
+		FROM generate_series(1::bigint, 99) k) AS ranked WHERE rank <= 4 ORDER BY rank, shard`)...)
+	_, err := c.conn.Prepare(t.Context(), "nap", "UPDATE naps SET v = v + length(pg_sleep($1)::text) WHERE k = $2", []uint32{pgtype.Float8OID, pgtype.Int8OID})
+	require.NoError(t, err)
+	send := func(seconds string) error {
+		var batch pgconn.Batch
+		for i, key := range keys {
+			batch.ExecPrepared("nap", [][]byte{[]byte(terse.Choose(i == 1, seconds, "0")), []byte(key)}, nil, nil)
+		}
+		return c.conn.ExecBatch(t.Context(), &batch).Close()
+	}
+	require.NoError(t, send("0"))
+	const limit = 2 * time.Second
+	c.must(fmt.Sprint("SET statement_timeout = ", limit.Milliseconds()))
+	began := time.Now()
+	require.ErrorContains(t, send("600"), "57014")
+	took := time.Since(began)
+	knownbug.Expect(t, "batch-outlasts-its-timeout", terse.Choose(took < limit*9/5, nil, fmt.Errorf("it was canceled only after %s", took)), "canceled only after")
+}
+
+func testStatementTimesOfABatch(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE stamps (k int, at timestamptz); SELECT zoneproof.shard_table('stamps', 'k')")
+	keys := strings.Fields(keysApart(c).Replace("KA KB"))
+	_, err := c.conn.Prepare(t.Context(), "stamp", "INSERT INTO stamps VALUES ($1, statement_timestamp()) RETURNING extract(epoch FROM at), pg_sleep($2)", nil)
+	require.NoError(t, err)
+	c.must("BEGIN")
+	var batch pgconn.Batch
+	for i, shard := range []int{0, 1, 0, 0, 1} {
+		batch.ExecPrepared("stamp", [][]byte{[]byte(keys[shard]), []byte(terse.Choose(i == 2, "3", "0"))}, nil, nil)
+	}
+	results, err := c.conn.ExecBatch(t.Context(), &batch).ReadAll()
+	require.NoError(t, err)
+	c.must("ROLLBACK")
+	var times []float64
+	for _, result := range results {
+		at, err := strconv.ParseFloat(string(result.Rows[0][0]), 64)
+		require.NoError(t, err)
+		times = append(times, at)
+	}
+	knownbug.Expect(t, "batchs-time-goes-back", terse.Choose(slices.IsSorted(times), nil, fmt.Errorf("the time went back: %f", times)), "went back")
+}
+
+func testHistoryOfOldValues(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must("CREATE TABLE fares (k int PRIMARY KEY, v int); SELECT zoneproof.shard_table('fares', 'k'); CREATE TABLE former_fares (k int, v int)")
+	c.must(keys.Replace("INSERT INTO fares VALUES (KB, 5)"))
+	change := func(returned string) error {
+		return c.try(keys.Replace("WITH changed AS (UPDATE fares SET v = 6 WHERE k = KB RETURNING k, " + returned + ") INSERT INTO former_fares SELECT * FROM changed"))
+	}
+	require.NoError(t, change("v"))
+	knownbug.Expect(t, "history-insert-cannot-return-old", change("old.v"), "42P01")
+}
+
+func testMaterializedStatistics(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE counted (k int); SELECT zoneproof.shard_table('counted', 'k')")
+	c.must(keysApart(c).Replace("INSERT INTO counted VALUES (KA), (KB), (KB)"))
+	c.must("ANALYZE counted")
+	const estimate = "SELECT reltuples::int FROM pg_class WHERE relname = 'counted'"
+	require.NoError(t, unlike("[3]", c.must(estimate)))
+	c.must("CREATE MATERIALIZED VIEW fullness AS " + estimate + " WITH NO DATA")
+	c.must("REFRESH MATERIALIZED VIEW fullness")
+	knownbug.Expect(t, "materialized-view-tells-of-one-shard", unlike("[3]", c.must("TABLE fullness")), "gives [1]")
+}
+
+func testCopyBeginsASnapshot(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE arrivals (k int); SELECT zoneproof.shard_table('arrivals', 'k')")
+	rows := keysApart(c).Replace("KA\nKB\n")
+	c.must("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(rows), "COPY arrivals FROM STDIN")
+	c.must("ROLLBACK")
+	knownbug.Expect(t, "repeatable-read-cannot-begin-with-copy", err, "0A000")
+}
+
+func testTriggersMadeInABlock(t *testing.T, s servers) {
+	for name, body := range map[string]string{"notifying": "NOTIFY jobs", "stamping": "NEW.at := CURRENT_TIMESTAMP"} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(t, s.URL(0))
+			named := strings.NewReplacer("@", name)
+			c.must(named.Replace("CREATE TABLE @ (k int, at timestamptz); SELECT zoneproof.shard_table('@', 'k')"))
+			c.must(named.Replace("INSERT INTO @ SELECT generate_series(1, 20)"))
+			c.must(named.Replace(`DO $$ BEGIN CREATE FUNCTION @() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + body + `; RETURN NEW; END';
+				CREATE TRIGGER @ BEFORE UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION @(); END $$`))
+			knownbug.Expect(t, "definitions-take-three-paths", c.try(named.Replace("UPDATE @ SET at = NULL")), "0A000")
+		})
+	}
+}
+
+func testVariableNamedNotify(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	const function = "CREATE FUNCTION is_due() RETURNS boolean LANGUAGE plpgsql AS 'DECLARE n int := 7; notify boolean; BEGIN notify := n > 5; RETURN notify; END'"
+	w.stock.must(function)
+	knownbug.Expect(t, "variable-named-notify-is-rewritten", w.cluster.try(function), "42601")
+}
+
+func testTheMostParameters(t *testing.T, s servers) {
+	const most = 1<<16 - 1
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE chores (k bigint PRIMARY KEY); SELECT zoneproof.shard_table('chores', 'k'); INSERT INTO chores SELECT generate_series(1, 10)")
+	values := make([][]byte, most)
+	for i := range values {
+		values[i] = []byte(strconv.Itoa(i + 1))
+	}
+	_, err := c.conn.ExecParams(t.Context(), "SELECT k FROM chores WHERE k IN ($1, $2, $3, $4, $5, $65535) ORDER BY k LIMIT 5 FOR UPDATE SKIP LOCKED",
+		values, slices.Repeat([]uint32{pgtype.Int8OID}, most), nil, nil).Close()
+	knownbug.Expect(t, "most-parameters-give-a-protocol-error", err, "08P01")
+}
+
+func testListenerThatFlushes(t *testing.T, s servers) {
+	flusher, other := connect(t, s.URL(0)), connect(t, s.URL(0))
+	flusher.must("LISTEN wake")
+	other.must("LISTEN wake")
+	flusher.conn.Frontend().Send(&pgproto3.Close{ObjectType: 'S', Name: "once"})
+	flusher.conn.Frontend().Send(&pgproto3.Flush{})
+	require.NoError(t, flusher.conn.Frontend().Flush())
+	closed, err := flusher.conn.ReceiveMessage(t.Context())
+	require.NoError(t, err)
+	require.IsType(t, &pgproto3.CloseComplete{}, closed)
+	connect(t, s.URL(0)).must("NOTIFY wake")
+	require.NoError(t, other.conn.WaitForNotification(t.Context()))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // their router has it by now
+	defer cancel()
+	knownbug.Expect(t, "listener-is-deaf-after-a-flush", flusher.conn.WaitForNotification(ctx), "deadline exceeded")
+}
+
+// These stand for what pg-boss sends with its options transactional and useListenNotify.
+func testOptionsOfPGBoss(t *testing.T, s servers) {
+	t.Run("a job's transaction", func(t *testing.T) {
+		_, err := connect(t, s.URL(0)).conn.ExecParams(t.Context(), "SELECT set_config($1, (SELECT '5s'), true)", [][]byte{[]byte("lock_timeout")}, nil, nil, nil).Close()
+		knownbug.Expect(t, "pg-boss-options-are-refused", err, "0A000")
+	})
+	t.Run("a listener's heartbeat", func(t *testing.T) {
+		c := connect(t, s.URL(0))
+		c.must("LISTEN boss")
+		knownbug.Expect(t, "pg-boss-options-are-refused", c.try("SELECT pg_listening_channels()"), "0A000")
+	})
+}
+
+func testStockDumps(t *testing.T, s servers) {
+	connect(t, s.URL(0)).must("CREATE TABLE halls (id int PRIMARY KEY); SELECT zoneproof.reference_table('halls'); INSERT INTO halls VALUES (1)")
+	dump := func(t *testing.T, args ...string) (string, error) {
+		output, err := exec.CommandContext(t.Context(), filepath.Join(pgtest.Bin(t), "pg_dump"), append(args, s.URL(0))...).CombinedOutput()
+		return string(output), err
+	}
+	t.Run("with inserts", func(t *testing.T) {
+		output, err := dump(t, "--inserts", "--table=halls", "--file", filepath.Join(t.TempDir(), "dump"))
+		knownbug.Expect(t, "pg-dump-meets-the-clusters-own-objects", terse.Choose(err == nil, nil, errors.New(output)), "access to non-system view")
+	})
+	t.Run("of the schema", func(t *testing.T) {
+		output, err := dump(t, "--schema-only")
+		require.NoError(t, err, output)
+		revokes := strings.Contains(output, "REVOKE ALL ON FUNCTION pg_catalog.")
+		knownbug.Expect(t, "pg-dump-meets-the-clusters-own-objects", terse.Choose(revokes, errors.New("it revokes built-in functions"), nil), "revokes")
+	})
+}

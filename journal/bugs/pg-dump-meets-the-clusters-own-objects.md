@@ -1,0 +1,12 @@
+# Stock `pg_dump` meets the cluster's own objects (open)
+
+**Found by** an independent tester of dumps and growth, in release 0.4.0.
+
+**How it shows.** On several shards, `pg_dump --inserts` stops with 55000 at the first reference table.
+And every dump has the cluster's own `REVOKE` of some built-in functions. `zoneproof load` stops there with 42501, after the rows. Restored into one PostgreSQL, it takes `pg_prepared_statements` from ordinary roles. With `--create`, it also has settings of `zoneproof_node`.
+
+**Cause.** After a `FETCH` over a reference table, `rows_for_update` reads a view under the `restrict_nonsystem_relation_kind` that `pg_dump` has set. And `router/pgdump` hides the cluster's objects, but not its changes to privileges or its role's settings.
+
+**Not fixed.** The cures are to clear that setting in `rows_for_update`, and to hide the rest in `pgdump.HideOwn`. `zoneproof dump` has neither bug.
+
+**Test.** `TestOpenBugsOfPlainSQL`, in its part "pg_dump", is expected to fail.
