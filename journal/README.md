@@ -5,7 +5,7 @@ The testers, reviewers and second readers that entries mention are models.
 
 - [decisions/](decisions) has a file for each key decision: the problem, the options with their numbers, what failed, and why one won.
   A `.patch` file named after an entry holds an option that was built, measured and not kept.
-- [bugs/](bugs) has a file for each bug: how it showed, its cause and its test. The open ones are the [known issues](../docs/known-issues.md).
+- [bugs/](bugs) has a file for each bug: how it showed, its cause and its test. The open ones are the [known issues](../README.md#known-issues).
 
 To list the titles:
 

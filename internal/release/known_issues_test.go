@@ -10,11 +10,14 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// checkKnownIssues requires that the page, the journal and the tests' sources agree on which bugs are open.
+// checkKnownIssues requires that the README, the journal and the tests' sources agree on which bugs are open.
 func checkKnownIssues(t *testing.T, sources map[string]string) {
-	const page, link = "docs/known-issues.md", `journal/bugs/([\w-]+)\.md`
-	text := texts(t, tree, page)[page]
-	reproduced, _, _ := strings.Cut(text, "\n## Not reproduced\n")
+	const page, link = "README.md", `journal/bugs/([\w-]+)\.md`
+	_, text, _ := strings.Cut(texts(t, tree, page)[page], "\n## Known issues\n")
+	text, _, _ = strings.Cut(text, "\n## ")
+	reproduced := strings.Join(slices.DeleteFunc(strings.Split(text, "\n### "), func(part string) bool {
+		return strings.HasPrefix(part, "No test yet\n") || strings.HasPrefix(part, "Not reproduced\n")
+	}), "\n")
 	named, listed := captures(link, text), captures(link, reproduced)
 
 	var expected []string

@@ -1,6 +1,7 @@
-# One subquery gave each shard another value
+# One subquery gave each shard another value (open in part)
 
-**What remains is a [stated limit](../../docs/sql.md#what-differs-from-one-postgresql).** [The review](../decisions/limits-or-bugs.md) says why.
+**What remains is a bug.** [A review](../decisions/limits-or-bugs.md) had closed it, since PostgreSQL's parallel plans can differ too. An independent tester of known issues then showed one `UPDATE`
+that stores two values, and PostgreSQL runs no update in parallel. A cure is to refuse a write on several shards that reaches such a subquery.
 
 **How it showed.** A tester of the core ran `UPDATE t SET v = (SELECT id FROM ref ORDER BY rank LIMIT 1)` with a tie, and two values were stored. One failed insert and a vacuum had left the copies in different orders.
 
@@ -43,7 +44,7 @@ The next tester found that an output of the whole row, by its bare alias, left t
 **Fix for the first kind.** Such a query runs on each shard only if its sums are proved to have no floats, and the values that it picks to have one spelling. The proof knows a table's own columns, and a short list of operators, functions and casts.
 Otherwise a read is merged, and a write is refused. That is the undone fix, but confined to where PostgreSQL promises: the statements that it broke all had their subquery in an expression, or grouped by a primary key.
 
-**A documented difference for the second.** That covers floats and spellings in an expression's subquery or a function, and the ties of a policy that was stored before its table was converted, or that no `ORDER BY` of its own can break.
+**The second was at first only documented.** That covered floats and spellings in an expression's subquery or a function, and the ties of a policy that was stored before its table was converted, or that no `ORDER BY` of its own can break.
 Each shard's value is one that PostgreSQL could give. A refusal would stop every statement on several shards of a policy's table, for the owner and `dump` too.
 
 **Tests.** In `TestPartsOfTheWhole`: `order_of_copies`, `order_in_a_policy`, `order_of_floats` and `order_of_spellings`. `TestAnItemOfFromScattersOnlyIfNoOrderShowsInItsValues` has the proof's cases.
@@ -57,4 +58,4 @@ Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, 
 
 **Not taken.** A stored `max` with an order would lose its index in every statement, which is how the undone fix failed. Putting a view's query in its place works only for its owner, and changes what `schema.view.column` and its row type mean.
 
-**Still open.** Spellings in a view or a policy. Sums in one that is older than its table's conversion or than this fix, or that was made in a `DO` block, and a view's own sum where a subquery reads that view. Both in a function. And the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` checks the stated limit.
+**Still open.** Spellings in a view or a policy. Sums in one that is older than its table's conversion or than this fix, or that was made in a `DO` block, and a view's own sum where a subquery reads that view. Both in a function. And the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.

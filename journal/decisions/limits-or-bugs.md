@@ -28,7 +28,7 @@ The second review ran the stock cases for reads, triggers, draws and subqueries 
 | `concurrent-commits-in-two-orders`, `replicas-block-grows-stale` | Stock, on a standby | P3 and the contract state both |
 | `limits-of-the-stream` | Stock drops a late slot. Four bytes don't say whether they are an object or a number. Two that were closed with these proved curable: [another shard's position](../bugs/shard-takes-another-shards-position.md) is now refused, and [a move changes no plain number](../bugs/move-keeps-a-shards-oids.md) | P5 states the retention |
 | `after-triggers-draw-out-of-order`, `write-draws-before-its-defaults` | Stock. One `UPDATE` fired as 312 and as 123, and one `INSERT` drew abab or aabb, by its plan | H13 covers an insert's own serials, which do rise |
-| `order-of-copies-splits-subquery` | Stock. In parallel plans a view's sum differed from itself in 20 of 20 runs | |
+| `order-of-copies-splits-subquery` | Stock. In parallel plans a view's sum differed from itself in 20 of 20 runs | H1. It is open again, since PostgreSQL runs no `UPDATE` in parallel |
 | `serials-fall-between-routers` | No fix. Two inserts that share no process can't be ordered without a message, and waiting for one breaks A4 | H22 |
 | `replaced-routers-sessions` | No fix. A dead router and a paused one look alike, so any list is wrong for one. To fail would hide every session during a zone's loss | W27 |
 | `dump-drops-xml-declarations`, `load-changes-defaults`, `load-reorders-foreign-keys` | Stock `pg_dump` does each, with no warning | L8 |
@@ -36,7 +36,7 @@ The second review ran the stock cases for reads, triggers, draws and subqueries 
 
 ## Where the second review disagreed
 
-Stock PostgreSQL does each of these too, but a promise of ours rules it out. They stayed [known issues](../../docs/known-issues.md).
+Stock PostgreSQL does each of these too, but a promise of ours rules it out. They stayed [known issues](../../README.md#known-issues).
 
 | Entry | Promise | A cure, and why it was not built |
 |---|---|---|

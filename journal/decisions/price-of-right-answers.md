@@ -83,7 +83,7 @@ These get 0A000. Most could give another answer than PostgreSQL's.
 | `CREATE INDEX CONCURRENTLY` with a function that uses other shards' rows | |
 | `UPDATE pg_settings` | Use `SET` |
 | A dynamic `SET ... TO DEFAULT` of a name that the connection gave at start-up | Use `set_config` with a null value |
-| Off shard 0: casting a `regclass` or the like to a number or back, comparing it with a computed number or one from 16384 up, or reading or copying most such types in binary format. [Some ways remain](../../docs/known-issues.md) | Cast it to `text`, or compare it with `'name'::regclass` |
+| Off shard 0: casting a `regclass` or the like to a number or back, comparing it with a computed number or one from 16384 up, or reading or copying most such types in binary format. [Some ways remain](../../README.md#known-issues) | Cast it to `text`, or compare it with `'name'::regclass` |
 | A cursor `WITH HOLD` in a function or a `DO` block | Send `DECLARE` as a statement of its own |
 | `LOCK` of a sharded or reference table in a function or a `DO` block; a second shard in a transaction that has `SET CONSTRAINTS` in one | Send it as a statement of its own |
 | The commit after code that may set a name for the session, and leaves it at the value that a `SET LOCAL` gave it | Set it in only one of those ways |

@@ -175,7 +175,7 @@ The rest allowed only a wait, a refusal or another error than the contract's.
 ## A second tester's check, on c735272
 
 A model that wrote none of the code ran the checks below, three clusters at a time, on a 32-core machine that other work kept busy. 58 rows held, 11 were broken, and 102 were not checked.
-Random faults broke none. Each break is a [known issue](../../docs/known-issues.md), and came from a staged case.
+Random faults broke none. Each break is a [known issue](../../README.md#known-issues), and came from a staged case.
 
 | Run | Result |
 |---|---|
@@ -278,7 +278,7 @@ It ran four clusters at a time, on a machine at a load of 110 to 170. Each run w
 - **Held** in a staged check, mostly in one or two tries: A7, A9, A10, B6, B7, C7, C9, C11, D3 to D5, D8 to D11, E5, E6, E8 to E10, E12, E13, E16, F5, F6, F8 to F14, G2 to G6, G8 to G10, H2 to H4, H6, H8, H9, H11, H12, I1 to I8,
   J6 to J8, J10, J11, J13, J14, K3 to K9, K11 to K13, L1, L2, L5, L7 to L11, W17, W20, W26.
 - **Held in part,** within the same bounds as on 047663a: E14, E15, H10, J9, K1, K2, L3, L4, W7, W8, W10, W13, W28.
-- **Held in part,** since the cases that broke them are now right, but narrower [known issues](../../docs/known-issues.md) remain and were not staged: C8, E11, W18.
+- **Held in part,** since the cases that broke them are now right, but narrower [known issues](../../README.md#known-issues) remain and were not staged: C8, E11, W18.
 - **Not checked:** J12, J15, K10 and W24, as before. W5's check passed, but it takes any error for a pass and tries no cursor.
 
 The checks are older than most of the known issues, so a row that held here can still be broken by one of those.
@@ -340,7 +340,7 @@ It ran up to four clusters at a time, on a machine at a load of 50 to 160. Each 
 - **Held in part,** within the same bounds as on 047663a: E14, E15, H10, J9, K1, K2, L3, L4, W7, W8, W10, W13, W28. So did F15, where the stream now outlasts a read while writes are held back.
 - **Not checked:** J12, J15, K10 and W24, as before.
 
-By reading, [known issues](../../docs/known-issues.md) also break these rows, in ways that no staged check tries. The counts above take A1, C14, H10, I8 and J5 as held.
+By reading, [known issues](../../README.md#known-issues) also break these rows, in ways that no staged check tries. The counts above take A1, C14, H10, I8 and J5 as held.
 
 | Row | The known issue |
 |---|---|
@@ -377,7 +377,7 @@ In the first run it missed one lie, an early `now()` planted in a session's firs
 | A7, A9 to A11, A13, B6, B7, C7, C9, C11, D3 to D5, D8 to D11, E5, E6, E8 to E16, F5, F6, F8 to F15, G2 to G6, G8 to G10, H2 to H6, H10 to H12, H16, H18, I1 to I8, J6 to J11, J13, J14, K1 to K9, K11 to K13, L1 to L5, L7 to L13, M4 to M8 | Each needs a staged case, and there was no time. The list names their tests |
 | W2 to W5, W7 to W15, W17 to W22, W25 to W29 | Likewise. Many are aims that the product is known to miss |
 
-By reading, the [known issues](../../docs/known-issues.md) still break these, in ways that no run tried: B2, H3 and H7 on a disk that loses a write; C8, E11, H1, H10, H12 and M4.
+By reading, the [known issues](../../README.md#known-issues) still break these, in ways that no run tried: B2, H3 and H7 on a disk that loses a write; C8, E11, H1, H10, H12 and M4.
 
 The same tester repeated these on a2efb86, which has the last fixes, beside a run of the whole suite:
 
@@ -445,7 +445,7 @@ Under the audit, one `pg_dump` took 8 to 15 s of the 25 s. The mixes went on wit
 - **Held** in `dev restores`, after the fix: M1 to M3, W23.
 - **Held** in a staged case, with one try on cf68d8d and no planted lie: C9, D3, D9, D10, E9, E11, F5, F8, F10, G5, G9, H2, H5, H9, H12, H16, H17, H19, H22, I4, I6 to I8, L8, L9, L14, N5, N6.
 
-The [known issues](../../docs/known-issues.md) break C8, E11, H1, H10, H22 and M4 in ways that no run tried. The list names the tests of the rest:
+The [known issues](../../README.md#known-issues) break C8, E11, H1, H10, H22 and M4 in ways that no run tried. The list names the tests of the rest:
 
 | No verdict | Why |
 |---|---|
@@ -491,7 +491,7 @@ Three times `switchover` said that a shard had no primary, though none lacked on
 - One expected a garbled page to be found while PostgreSQL still had it in memory. It was not, in two minutes. The manual doesn't promise that.
 - Four more failed to stage their case: no crowd for the cache, no prepared part, too few clients, and a text that `pg_stat_statements` didn't show.
 
-The [known issues](../../docs/known-issues.md) break C8, E11, H1, H10 and M4 in ways that no run tried. These got no verdict:
+The [known issues](../../README.md#known-issues) break C8, E11, H1, H10 and M4 in ways that no run tried. These got no verdict:
 
 | No verdict | Why |
 |---|---|
@@ -588,7 +588,7 @@ It allows a door to close a session that has a held cursor, and a restore under 
 | Verdict | Ids |
 |---|---|
 | Broken by a new bug, since fixed | M1, X8: a replica's fast clock [kept acknowledged writes out of a restore](../bugs/replicas-clock-postdated-commits.md). I10: `now()` fell at a clock's step. F2, X19: [a second vouch lowered positions](../bugs/second-vouch-lowers-positions.md) |
-| Broken by a [known issue](../../docs/known-issues.md) or limit of that commit | B6, C1, C8, F6, H1, H3, H4, H7, H22, J4, K2, L8, L9, L15, M2, X1, and 37 of the aims and limits in parts W and Y |
+| Broken by a [known issue](../../README.md#known-issues) or limit of that commit | B6, C1, C8, F6, H1, H3, H4, H7, H22, J4, K2, L8, L9, L15, M2, X1, and 37 of the aims and limits in parts W and Y |
 | Not checked | E16, J10, J12, J15, K9 to K11, L12, W24, X4, Y16, Y17 |
 
 Parts X and Y are not in the manual's list. They are a reviewer's, of further promises and of documented limits.

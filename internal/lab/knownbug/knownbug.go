@@ -8,7 +8,7 @@ import (
 
 // Expect ends a test whose check of the right behaviour gave this error. The test
 // is skipped while the bug shows, and fails once it doesn't, so that the mark
-// and the line in docs/known-issues.md go with the fix. entry names the bug's file in
+// and the line in README.md go with the fix. entry names the bug's file in
 // journal/bugs, without ".md". An error that lacks the text of symptom, such as
 // a SQLSTATE, is another bug, and fails the test too.
 func Expect(t testing.TB, entry string, err error, symptom string) {

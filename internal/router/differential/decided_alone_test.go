@@ -195,7 +195,7 @@ func testValueOfASubquery(t *testing.T, s servers) {
 	assert.NoError(t, unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")))
 	w.cluster.must(`CREATE VIEW spelled AS SELECT k, length((SELECT max(round(1.0, id)) FROM weights)::text) FROM loads;
 		UPDATE loads SET total = length FROM spelled WHERE spelled.k = loads.k`)
-	knownbug.Limit(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
+	knownbug.Expect(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
 }
 
 func testTodayInAMadeUpZone(t *testing.T, s servers) {
