@@ -34,6 +34,12 @@ or another method than B-tree, and its upkeep looks for such indexes. Such a bui
 **Cost.** Nothing while no index runs users' code, but for that poll, and for one more call in each commit during such a build. Otherwise each writer makes that call, which reads `pg_locks`.
 A suspect also waits for a local flush, and for a reading of the shard's WAL since it began. A transaction that drops an index is always a suspect.
 
+**A gap in the fix.** An independent tester of access put the delete in a domain's check, and dropped that before the commit. The catalog then showed no code, and the primary crashed.
+An index now counts if it casts to a domain or calls hstore's `populate_record`, whatever checks there are (`TestADroppedCheckHidesNoTangle`). Where users have any function, such an index also makes all writes [untame](unfinished-index-leaks-a-setting.md).
+
+**Still open.** The check is skipped while the primary has no logical slot, since only that keeps the transaction's WAL, and until the shard has this release's SQL. A seat that is decoding could then crash once,
+before it passes over that commit. This is from reading, and has not been staged.
+
 The true cure is one check for null in PostgreSQL. These ways around it were weighed, and none was built:
 
 | Option | Why not |

@@ -113,6 +113,9 @@ func (js *judges) isTimeless(r *wire.Request) bool {
 // isTame reports whether a request can leave nothing in its session.
 func (js *judges) isTame(r *wire.Request) bool {
 	code, _ := js.codeOf(r.Catalog)
+	if js.server.catalogs.codeIndexes.mayExist.Load() && code.Has(inert.Exists) && flagsOf(r.Steps)&wire.Writes != 0 {
+		return false // the judge may not know of that index
+	}
 	tame := func(j *inert.Judge, sql string) bool {
 		return setsHarmlessly(code, sql) || j.Tame(sql) || lockStep.MatchString(sql)
 	}

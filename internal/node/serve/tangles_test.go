@@ -72,6 +72,21 @@ func TestATangledDeleteCrashesNoWalsender(t *testing.T) {
 	n.value("SELECT count(*) FROM pg_logical_slot_get_binary_changes('undecoded', NULL, NULL, 'proto_version', '1', 'publication_names', 'zoneproof')")
 }
 
+func TestADroppedCheckHidesNoTangle(t *testing.T) {
+	n := startTangler(t)
+	const add, drop = "ALTER DOMAIN tidied ADD CONSTRAINT tidy CHECK (rank(VALUE) = 1)", "ALTER DOMAIN tidied DROP CONSTRAINT tidy"
+	n.ddl("CREATE DOMAIN tidied AS int", add, "CREATE INDEX ON notes ((k::tidied))")
+	n.awaitJudge()
+	x := n.begin(block)
+	x.do(wire.Stay, write(upsertNote))
+	x.do(wire.Stay, flagged(wire.DDL|wire.Writes, query(drop)))
+	n.requireTangleRefused(x.send(wire.Commit))
+
+	n.ddl(drop, "CREATE EXTENSION hstore", "CREATE TYPE filled AS (k tidied)", "CREATE INDEX ON jobs (((NULL::filled #= hstore('k', k::text)) IS NULL))")
+	require.Equal(t, "jobs notes", n.value("SELECT string_agg(relname, ' ' ORDER BY relname) FROM zoneproof.indexed_by_code JOIN pg_class ON oid = relid"),
+		"an open transaction may have run the check")
+}
+
 func savepoint(sql string) []wire.Step { return flagged(wire.NoSnapshot, query(sql)) }
 
 func TestAnUnannouncedIndexCannotTangle(t *testing.T) {
@@ -111,4 +126,14 @@ func TestOnlyASuspectHasItsWALRead(t *testing.T) {
 	assert.Equal(t, []any{int64(0), "1"}, []any{wal, asked}, "it deletes nothing")
 	wal, _ = reads(write("INSERT INTO notes VALUES (4) ON CONFLICT DO NOTHING"), write("DELETE FROM notes WHERE k = 2"))
 	assert.EqualValues(t, 1, wal)
+}
+
+func TestAnUnfinishedIndexLeavesNothingForTheNextClient(t *testing.T) {
+	n := startNode(t, 1)
+	n.ddl("CREATE TABLE notes (k int)",
+		"CREATE FUNCTION litter(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.left', $1::text, false); RETURN $1; END$$")
+	n.awaitJudge()
+	n.begin().do(wire.Commit, flagged(wire.Maintenance, query("CREATE INDEX CONCURRENTLY ON notes (litter(k))"))) // no router announces it
+	n.must(write("INSERT INTO notes VALUES (7)"))
+	require.Equal(t, []string{"f"}, n.must(query("SELECT current_setting('app.left', true) IS NOT DISTINCT FROM '7'")).rows)
 }

@@ -4,17 +4,19 @@
 CREATE OR REPLACE VIEW zoneproof.writing_functions (function) AS
 SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 WHERE pronamespace <> 'zoneproof'::regnamespace
-    AND (provolatile = 'v' OR CASE WHEN p.oid < 16384 THEN proparallel <> 's' ELSE lanname NOT IN ('c', 'internal') END);
+    AND (provolatile = 'v' OR proname = 'populate_record' -- hstore's, which runs domains' checks with no cast
+        OR CASE WHEN p.oid < 16384 THEN proparallel <> 's' ELSE lanname NOT IN ('c', 'internal') END);
 
 CREATE OR REPLACE FUNCTION zoneproof.calls_writing_function(tree text) RETURNS boolean
 STABLE RETURN EXISTS (SELECT FROM regexp_matches(tree, 'funcid (\d+)', 'g') AS called
     WHERE (SELECT true FROM zoneproof.writing_functions WHERE function = called[1]::oid));
 
 -- Has a table for each such index, finished or not. Any expression might reach a domain's check, and any GiST index a range's difference.
+-- A cast to a domain counts even with no such check, since that may have been dropped after an open transaction ran it.
 CREATE OR REPLACE VIEW zoneproof.indexed_by_code (relid) AS
 SELECT indrelid FROM pg_index
 WHERE indexrelid >= 16384 AND (
-    (indexprs IS NOT NULL OR indpred IS NOT NULL) AND (zoneproof.calls_writing_function(concat(indexprs, indpred))
+    (indexprs IS NOT NULL OR indpred IS NOT NULL) AND (zoneproof.calls_writing_function(concat(indexprs, indpred)) OR concat(indexprs, indpred) ~ '[{]COERCETODOMAIN '
         OR EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND zoneproof.calls_writing_function(conbin::text)))
     OR EXISTS (SELECT FROM pg_range WHERE (SELECT true FROM zoneproof.writing_functions WHERE function = rngsubdiff))
         AND (SELECT amname <> 'btree' FROM pg_class c JOIN pg_am a ON a.oid = relam WHERE c.oid = indexrelid));
