@@ -31,7 +31,13 @@ on a router that lags, a revoked role is then refused by the next statement. Wit
 
 **Not taken.** Asking a backend at each call needs no new format, but then `status` and `vouch` would not work for a role that is set, just when they are needed.
 
-**Tests.** `TestOnlyAMemberActsAsARole` and `TestACatalogThatLostItsGroupsProvesNoRole`.
+**Gaps in the fix.** An independent tester ran `SET ROLE` after DDL that a savepoint had undone. It was dated by a version that this commit never made, so the session followed the name through the next DDL.
+Only DDL that is kept counts now. `SET ROLE ''` had also come to succeed, and gets 22023 again.
+
+**Still open.** A router that lags dates `SET LOCAL ROLE`, or a `SET ROLE` that reads replicas, by its old catalog. If the role has just been dropped and made again, the next statements get 42501 until it is set again.
+The role could stay undated until a shard has accepted a request's catalog.
+
+**Tests.** `TestOnlyAMemberActsAsARole`, `TestACatalogThatLostItsGroupsProvesNoRole` and `TestSetRoleMeansTheRoleThatHasTheNameThen`, whose subtest is expected to fail.
 
 ## The fix closed a migration's session
 

@@ -33,6 +33,14 @@ func roleIn(values *setting.Values) catalog.Role {
 	return catalog.Role{}
 }
 
+// RoleVersion is that of [guc.Client].
+func (s *State) RoleVersion() uint64 {
+	if s.Tx.keepsDDL {
+		return s.Catalog().Version + 1
+	}
+	return s.Catalog().Version
+}
+
 // followRename gives the session the name that its role has in a catalog.
 func (s *State) followRename(c *catalog.Catalog) {
 	if role := &s.role; c != nil {

@@ -22,6 +22,7 @@ type savepoint struct {
 	modes    plan.Modes
 	saved    guc.Saved
 	catalog  *catalog.Catalog
+	keepsDDL bool
 	portals  uint64
 	deferred Deferred
 	// constraintModes counts those that are older.
@@ -61,7 +62,7 @@ func (co *Coordinator) Tentatively(work func(undo func() error) error) error {
 func (co *Coordinator) pushSavepoint(name string) error {
 	tx := &co.Tx
 	point := savepoint{
-		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog, channels: len(tx.channels), resets: co.token.Save(),
+		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog, keepsDDL: tx.keepsDDL, channels: len(tx.channels), resets: co.token.Save(),
 		saved: co.Config.Save(), portals: co.portals.Serial(), deferred: tx.spanning.deferred, constraintModes: len(tx.spanning.modes),
 	}
 	last := co.lastSavepoint()
@@ -93,7 +94,7 @@ func (s *State) lastSavepoint() savepoint {
 }
 
 func (s *State) restore(point savepoint) {
-	s.Tx.modes, s.Tx.catalog = point.modes, point.catalog
+	s.Tx.modes, s.Tx.catalog, s.Tx.keepsDDL = point.modes, point.catalog, point.keepsDDL
 	s.Tx.channels = s.Tx.channels[:point.channels]
 	limit := s.Settings().IdleLockTimeout
 	if s.Config.Restore(point.saved); s.Settings().IdleLockTimeout != limit {

@@ -104,6 +104,8 @@ type transaction struct {
 	ddl     bool
 	version uint64
 	catalog *catalog.Catalog
+	// keepsDDL says that no ROLLBACK TO has undone all of that.
+	keepsDDL bool
 }
 
 func (tx *transaction) Status() byte {
@@ -166,7 +168,7 @@ func (tx *transaction) Leave(shard int) {
 // ForgetDDL lets DDL that was not applied run again, if the transaction has done nothing else on any shard.
 func (tx *transaction) ForgetDDL() {
 	tx.LeaveAll()
-	tx.ddl, tx.ending = false, false
+	tx.ddl, tx.keepsDDL, tx.ending = false, false, false
 }
 
 // leaveLostParts reports whether a command can run again, which it can't if more was lost than parts that it had opened.
@@ -375,7 +377,7 @@ func (tx *transaction) InBlockAwhile() (leave func()) {
 }
 
 // Define notes that the transaction has changed the schema of a version.
-func (tx *transaction) Define(version uint64) { tx.ddl, tx.version = true, version }
+func (tx *transaction) Define(version uint64) { tx.ddl, tx.keepsDDL, tx.version = true, true, version }
 
 // KeepToPrimaries has it read no replica from now on.
 func (tx *transaction) KeepToPrimaries() { tx.onPrimaries = true }

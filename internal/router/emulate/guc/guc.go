@@ -52,6 +52,8 @@ type Client interface {
 	Output() *pgmsg.Output
 	// Identity gives its role, and its catalog's version. Own says that its transaction has changed that catalog.
 	Identity() (role string, version uint64, own bool)
+	// RoleVersion is the catalog version in which roles have the names that its transaction sees.
+	RoleVersion() uint64
 	// CheckRole fails if the catalog shows that it can't have the role of some settings, and ProvesRole reports whether that shows that it can.
 	CheckRole(values *setting.Values) error
 	ProvesRole(values *setting.Values) bool

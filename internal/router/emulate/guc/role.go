@@ -10,11 +10,7 @@ import (
 
 // dated gives some settings a role, which is the one that has the name now.
 func (st *Session) dated(values *setting.Values, name string) (*setting.Values, error) {
-	_, version, own := st.client.Identity()
-	if own {
-		version++
-	}
-	return values.WithRole(name, version)
+	return values.WithRole(name, st.client.RoleVersion())
 }
 
 // startRole is setRole at a login. A session that has moved keeps even a role that it has lost, and its statements fail.
@@ -45,7 +41,7 @@ func (st *Session) setRole(name string, local bool) error {
 // withRole has PostgreSQL judge a role that the catalog doesn't prove, since only that knows the right error.
 func (st *Session) withRole(values *setting.Values, name string) (*setting.Values, error) {
 	changed, err := st.dated(values, name)
-	if err != nil || st.client.ProvesRole(changed) {
+	if err != nil || name != "" && st.client.ProvesRole(changed) {
 		return changed, err
 	}
 	err = st.withoutRole(func() error {
