@@ -96,6 +96,18 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 			psql(t, url, "DROP SCHEMA zoneproof_load CASCADE")
 		}
 	})
+	t.Run("code that a statement doesn't name", func(t *testing.T) {
+		psql(t, url, `CREATE TABLE house.doors (k int PRIMARY KEY CHECK (k > lodger.pry())); CREATE TABLE lodger.keys (door int REFERENCES house.doors);
+			CREATE TRIGGER peek BEFORE TRUNCATE ON lodger.keys EXECUTE FUNCTION lodger.peek(); ALTER TABLE lodger.keys OWNER TO lodger`)
+		for name, sql := range devtest.InOrder(map[string]string{"a cascade": "TRUNCATE house.doors CASCADE;", "the loader's check": "INSERT INTO house.doors VALUES (2);"}) {
+			t.Run(name, func(t *testing.T) {
+				err := load(sql + endOfDump).Run(t.Context())
+				psql(t, url, "DROP SCHEMA IF EXISTS zoneproof_load CASCADE")
+				knownbug.Expect(t, "load-runs-other-roles-code", err, "the lodger's code has got")
+			})
+		}
+		psql(t, url, "DROP TABLE lodger.keys, house.doors")
+	})
 	t.Run("a partition of another role's table", func(t *testing.T) {
 		const mixed = `CREATE TABLE next.flats (k int) PARTITION BY HASH (k);
 			ALTER TABLE next.flats OWNER TO "Next door";

@@ -20,4 +20,6 @@ With crowds of 600 to 4,800, 4 or 5 got in. The 1,500 `LISTEN`s took 0.2 s on tw
 **What stays.** A router that is silent for a second is still left out, or a lost zone would lock out every role that has a limit. A session that a door moves is never refused, and nor is an operator's command.
 A round of `LISTEN` still opens a connection to each primary. A call on the link would spare that, but nodes of 0.4.0 know none.
 
+**Still open,** from reading, and not staged. A router can't tell a door's move from a further use of its ticket. So a client that has logged in, and speaks as a door, could open sessions past its role's limit.
+
 **Tests.** `TestACrowdKeepsToItsRolesLimit`, `TestACrowdOfListenersSharesItsConnections` and `TestRoundsAreSharedFreshAndWanted`.

@@ -18,7 +18,7 @@ the old disks begin an epoch of the lost one's number at the same place. Seats n
 
 A second way to lose a reachable disk's writes was to vouch for a short log beside a proven seat that lags, since those two are a quorum. The longest log then won only by a preference. A node now refuses that vouch, and names the other seat.
 
-**What stays.** A lone current disk is passed over if the operator's router has itself been served by the old disks, since it then looks like a deposed primary's tail. Routers and seats of 0.4.0 refuse neither.
+**Still open,** from reading, and not staged. A lone current disk is passed over if the operator's router has itself been served by the old disks, since it then looks like a deposed primary's tail. Routers and seats of 0.4.0 refuse neither.
 
 **Cost.** A vouch first waits up to a second for the three seats' reports.
 

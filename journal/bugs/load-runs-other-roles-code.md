@@ -42,8 +42,9 @@ This release's scripts say when none is. One of 0.3.1 or 0.4.0 is read ahead for
 
 The tests found one more fault: a dump gave a partition to its root's owner without letting that role create in the partition's schema, so the load failed with 42501. A dump now grants that for the while.
 
-**Left to the operator.** A script's own calls and `DO` blocks, and code that the loader's own tables call, are the loader's choice, and are not followed.
+**Left to the operator.** A script's own calls and `DO` blocks are the loader's choice, and are not followed.
 
 **Still open.** A check that reads another role's table under row security needs `--accept-code`.
+And a role's code still runs with the loader's rights, unasked, if the loader's own table calls it, or `TRUNCATE ... CASCADE` reaches its trigger.
 
-**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, two subtests of `TestHardCases` on another role's code, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`. The subtest of row security is expected to fail.
+**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, two subtests of `TestHardCases` on another role's code, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`. The subtests of row security, and of code that a statement doesn't name, are expected to fail.

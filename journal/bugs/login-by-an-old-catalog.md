@@ -18,4 +18,7 @@ read replicas or begin a block until one returns. A door's move waits for nothin
 **Not taken.** Refusing every login with no primary is simpler. But `psql` could then not run `zoneproof.vouch`, and a pool with `connect_timeout=1` would fail in each failover of a lone shard.
 Refusing only while a newer catalog is announced misses the router whose links are slow, which has heard no announcement.
 
+**Still open,** from reading, and not staged. A router that has missed a change of roles and reaches no primary grants the stream, `status`, `top`, `vouch` and `restore-shard` [by the catalog that it has](../decisions/checks-without-a-backend.md).
+To refuse them would leave no way to bring a primary back.
+
 **Test.** `TestALoginIsJudgedByTheLatestCatalog`.

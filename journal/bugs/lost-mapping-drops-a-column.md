@@ -12,8 +12,9 @@ The row's line lacked the new column, with no error. Other lines had a column's 
 **Fix.** The WAL names each such file, and its size. When a transaction defines a table, the decoder reads the WAL from there to its end, and looks for the files before it uses another row (`decode/mappings.go`).
 If one is missing or short, the seat drops its slot, and a peer decodes.
 
-**Not covered.** Noise in a file of the right size, a file that is lost within a second of that look, and a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
+**Still open.** Noise in a file of the right size gives the same wrong line. The WAL has each file's bytes, so the decoder could compare those too.
+Nor does it notice a file that is lost within a second of that look, or a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
 
 **Cost.** While it decodes DDL, a seat opens one more session a second, and reads its backlog of WAL once more.
 
-**Test.** `TestASlotThatHasLostAMappingDecodesNoRowByTheOldColumns`.
+**Test.** `TestASlotThatHasLostAMappingDecodesNoRowByTheOldColumns`. Its subtest of noise is expected to fail.

@@ -12,4 +12,7 @@ No seat hands over by itself to one that is unreached, or the lead would go home
 
 **Cost.** An idle node sends one ping in 2 s. A seat of 0.4.0 doesn't say whether it is reached, so it is not chosen for this reason.
 
-**Test.** `TestAShardOutlastsDutiesThatStandStill`.
+**Still open.** Another independent tester dropped only routers' packets between the primary's zone and the others. That zone's router refuses all clients, but its pings count as reaching the primary.
+So no client can write until the cut is healed. A router would have to tell its nodes that it is cut off.
+
+**Tests.** `TestAShardOutlastsDutiesThatStandStill`. `TestAPrimaryYieldsIfOnlyACutOffRouterReachesIt` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** In such a database, writes take the slower commit during any concurrent build with an expression, a condition or another method than B-tree. A finished index on a user's function had that effect already.
 
-**Not covered.** A write that was judged just before the build began, and whose backend is then held up until the index takes rows.
+**Still open,** from reading, and not staged. A write that was judged just before the build began, and whose backend is then held up until the index takes rows, gets no reset.
 
 **Test.** `TestAnUnfinishedIndexLeavesNothingForTheNextClient`.

@@ -27,6 +27,8 @@ func TestCodeThatNoRouterHasRead(t *testing.T) {
 		"indexes":           testFunctionsOfIndexes,
 		"a dropped index":   testDynamicSQLBesideADroppedIndex,
 		"code that fails":   testUnreadCodeThatFails,
+		"nothing queued":    testDDLAfterAWriteThatQueuedNothing,
+		"a static cursor":   testStaticCursorAfterDynamicSQL,
 		"who is audited":    testOnlyUnkeyedCodeIsAudited,
 	})
 }
@@ -334,6 +336,19 @@ func testUnreadCodeThatFails(t *testing.T, s servers) {
 	w.must("CREATE TABLE payments (account bigint);" +
 		triggerFunction("vet", "IF NOT EXISTS (SELECT FROM accounts WHERE k = NEW.account) THEN RAISE 'no such account'; END IF") + deferredTrigger("payments", "vet"))
 	w.expectDifference(t, "unread-code-fails-before-its-audit", "SELECT run('INSERT INTO payments VALUES (KB)')", `"P0001" in place of ""`)
+}
+
+func testDDLAfterAWriteThatQueuedNothing(t *testing.T, s servers) {
+	w := s.bank(t, "unqueued")
+	w.create("CREATE TABLE payments (k bigint, n int);"+
+		triggerFunction("book", "UPDATE accounts SET balance = balance + 1 WHERE k = NEW.k")+deferredTrigger("payments", "book"), "payments")
+	w.expectDifference(t, "audit-refuses-traced-code", "UPDATE payments SET n = 1; CREATE TABLE amid (); INSERT INTO payments VALUES (KA)", `"0A000" in place of ""`)
+}
+
+func testStaticCursorAfterDynamicSQL(t *testing.T, s servers) {
+	w := s.bank(t, "static")
+	w.must("CREATE FUNCTION open_one(key bigint) RETURNS refcursor LANGUAGE plpgsql AS $$DECLARE c refcursor := 'own'; BEGIN OPEN c FOR SELECT * FROM accounts WHERE k = key; RETURN c; END$$")
+	w.expectDifference(t, "audit-refuses-traced-code", "SELECT run('SELECT 1'); SELECT open_one(KA); FETCH own", `"0A000" in place of ""`)
 }
 
 func testOnlyUnkeyedCodeIsAudited(t *testing.T, s servers) {
