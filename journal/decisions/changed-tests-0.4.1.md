@@ -28,5 +28,5 @@ No promise was removed or renumbered. Two assumptions went, about positions and 
 - The other rules only gained conditions or refusals. [Anchors](backups.md#anchors) and [positions](stream-eras.md#shards-apart) have new proofs.
 - **A failover hides less.** A statement with dynamic SQL that it catches gets 40001, since that [might have called `setval`](../bugs/setval-runs-twice.md).
 - **A door leaves a hung router later,** after up to 2 s, if that [owed many answers](../bugs/door-swings-a-crowd.md).
-- **[The audit of scans](auditing-scans.md) refuses some right programs** that 0.4.0 ran. The manual states those, and no test marks them as bugs.
+- **[The audit of scans](auditing-scans.md) refuses some right programs** that 0.4.0 ran. Those are [an open bug](../bugs/audit-refuses-traced-code.md).
 - **N9** names another test, and covers one more release.
