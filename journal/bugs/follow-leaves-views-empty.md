@@ -19,4 +19,5 @@ depends on, belongs to a role that lacks some table's rights, or if forced row s
 
 **Found by** an independent tester of that fix. A view got rows that forced row security hides, if it read through a superuser's view with `security_invoker`, a function under such a view, or `query_to_xml`.
 The search had taken each view's owner for the role that acts beneath it. The materialized view's own owner now counts all along the way, and so do the built-ins that run a query.
-Another view was filled without a custom setting that it reads. Those that a definition names are now set, and so is `lc_monetary`. `TestACutOverFillsAViewOnlyAsItsOwnerWould` shows both.
+Another view was filled without a custom setting that it reads. Those that a definition names are now set, and so is `lc_monetary`. A third stopped each cut-over, since it read another view through a function's quoted body, which records no dependency.
+A view that meets an empty one now waits while others get filled. `TestACutOverFillsAViewOnlyAsItsOwnerWould` shows all three.

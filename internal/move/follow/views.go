@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -36,6 +37,8 @@ const viewsSQL = `
 		OR EXISTS (SELECT FROM pg_class WHERE (class, id) = (tableoid, oid) AND NOT relispopulated))
 	FROM reached GROUP BY view ORDER BY count(DISTINCT id), 1`
 
+const notPopulated = "55000"
+
 // view is a materialized one. Its name is quoted.
 type view struct {
 	Name, Owner string
@@ -65,13 +68,24 @@ func (c *cluster) isFilled(ctx context.Context, v view) (bool, error) {
 // fillViews comes before the pause, which it would lengthen. So a view lacks the last changes, as it does between any two refreshes.
 func (c *cutOver) fillViews(ctx context.Context) error {
 	views, err := c.source.views(ctx)
-	for i := 0; i < len(views) && err == nil; i++ {
-		if !views[i].Barred {
-			err = c.fill(ctx, views[i])
-		}
-	}
 	if err != nil || len(views) == 0 {
 		return err
+	}
+	// No dependency shows that a function's body reads another view. So one that meets an empty view waits, while others get filled.
+	for views = slices.DeleteFunc(views, func(v view) bool { return v.Barred }); len(views) > 0; {
+		var later []view
+		var early error
+		for _, v := range views {
+			if err := c.fill(ctx, v); pgsql.State(err) == notPopulated {
+				later, early = append(later, v), err
+			} else if err != nil {
+				return err
+			}
+		}
+		if len(later) == len(views) {
+			return early
+		}
+		views = later
 	}
 	return c.closeIn(ctx)
 }
