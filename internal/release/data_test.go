@@ -114,16 +114,9 @@ func (c *cluster) connect(router int) {
 	c.conn = conn
 }
 
-// query asks once more if a replica has cancelled a lone read, as promise D9 allows. The router sends that retry to the primary.
 func (c *cluster) query(sql string, args ...any) []string {
-	ask := func() ([]string, error) {
-		rows, _ := c.conn.Query(c.t.Context(), sql, args...) // CollectRows returns the error
-		return pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) { return string(row.RawValues()[0]), nil })
-	}
-	values, err := ask()
-	if pgsql.State(err) == "40001" && strings.Contains(err.Error(), "its replica removed rows") && c.conn.PgConn().TxStatus() == 'I' {
-		values, err = ask()
-	}
+	rows, _ := c.conn.Query(c.t.Context(), sql, args...) // CollectRows returns the error
+	values, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) { return string(row.RawValues()[0]), nil })
 	require.NoError(c.t, err, sql)
 	return values
 }

@@ -79,6 +79,8 @@ type upgrade struct {
 	*cluster
 	installed string
 	tally     int
+	// hasThisBuild says that of each zone's router.
+	hasThisBuild [routers]bool
 }
 
 func newUpgrade(t *testing.T, released string) *upgrade {
@@ -133,7 +135,10 @@ func (u *upgrade) replace(zone, binary, refuge string) {
 	u.awaitWhole()
 }
 
-func (u *upgrade) restart(zone, binary string) { u.restartOnly("zone:"+zone, binary) }
+func (u *upgrade) restart(zone, binary string) {
+	u.restartOnly("zone:"+zone, binary)
+	u.hasThisBuild[zone[0]-'a'] = binary == devtest.Binary(u.t)
+}
 
 func (u *upgrade) restartOnly(target, binary string) {
 	u.awaitWhole()
@@ -164,7 +169,7 @@ func (u *upgrade) obstruct(binary string) {
 	})
 	require.False(u.t, u.shards()[0][0].CaughtUp, "an upgrade must not go on")
 	u.connect(0)
-	u.requireTally()
+	u.requireTally(0)
 	u.requireOwnFunctionsSpared()
 	u.dev("kill", "node:0b")
 	u.await(func(found [shards]dev.Shard) bool { return found[0][0].Role == wire.Primary || found[0][0].CaughtUp })
@@ -193,7 +198,7 @@ func (u *upgrade) exercise(when string) {
 		u.query("UPDATE tallies SET n = n + 1")
 		u.query("INSERT INTO seats (event_id) VALUES ($1)", 100+u.tally)
 		u.query("COMMIT")
-		u.requireTally()
+		u.requireTally(router)
 		u.useWrappers()
 		for buyer := 1; buyer <= 20; buyer++ { // whose entries and rows are on every pair of shards
 			require.Equal(u.t, []string{strconv.Itoa(buyer + 100)}, u.query("SELECT k FROM looked_up WHERE buyer = $1", buyer))
@@ -210,10 +215,18 @@ func (u *upgrade) writeIndexAndCopies() {
 	}
 }
 
-func (u *upgrade) requireTally() {
+func (u *upgrade) requireTally(router int) {
 	for _, from := range []string{"replica", "primary"} {
 		u.query("SET zoneproof.read_from = $1", from)
-		require.Equal(u.t, []string{strconv.Itoa(20 * u.tally)}, u.query("SELECT sum(n) FROM tallies"), from)
+		var sum int
+		ask := func() error { return u.conn.QueryRow(u.t.Context(), "SELECT sum(n) FROM tallies").Scan(&sum) }
+		err := ask()
+		// See journal/bugs/merged-read-forgets-its-lost-replica.md, which release 0.4.0 has for good.
+		if !u.hasThisBuild[router] && err != nil && strings.Contains(err.Error(), "its replica removed rows") {
+			err = ask()
+		}
+		require.NoError(u.t, err, from)
+		require.Equal(u.t, 20*u.tally, sum, from)
 	}
 }
 

@@ -32,7 +32,5 @@ The last two did not reach cached reads, stale replicas, backups, upgrades, wron
 
 - `now()` once went back 2.5 s with no 40001, when a primary's clock was set back during a request.
 - One run with a hot row had a failover with no fault.
-- A router of 0.4.0 gave 40001 for 4 of 4,955 lone reads across replicas, beside switchovers and commits across shards. This build gave none in 4,663, though that code is unchanged.
-  The promises allow it, so the upgrade's test now asks once more. A restart seems to be withheld if the statement had already decided to leave the replicas.
 - The check of mapping files may pass over DDL that began earlier and commits later.
 - A `setval` in compiled code, or in an expression that DDL evaluates, is not seen, and so may still run twice.

@@ -135,6 +135,9 @@ func ownError(err error) error {
 		refusal.Detail = "One of its parts failed: " + e.Message + "."
 		return refusal
 	}
+	if e.Position == 0 {
+		return e // no copy, since the executor knows the router's own errors by identity
+	}
 	return Unplaced(err)
 }
 
