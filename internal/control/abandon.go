@@ -2,35 +2,40 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"strings"
 
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
-// abandonedKey lists the machines that were silent when an operator retired them. One that retires
+// abandonedFolder has a key for each machine that was silent when an operator retired it. One that retires
 // alive may only be rebooting when it falls silent later. Without etcd's memory, the operator is asked again.
-const abandonedKey = "abandoned"
+const abandonedFolder = "abandoned/"
 
 // loadAbandoned asks etcd only while some machine is retiring.
 func (l *Leader) loadAbandoned(ctx context.Context, t *topology.Topology) (machines []string, _ error) {
 	if !slices.ContainsFunc(t.Machines, func(m topology.Machine) bool { return m.Retiring }) {
 		return nil, nil
 	}
-	if _, err := l.Load(ctx, abandonedKey, &machines); err != nil && !errors.Is(err, errDamaged) {
+	response, err := l.do(ctx, etcd.OpGet(l.prefix+abandonedFolder, etcd.WithPrefix(), etcd.WithKeysOnly()))
+	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(machines, func(name string) bool { m := t.Machine(name); return m == nil || !m.Retiring }), nil
+	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
+		if m := t.Machine(strings.TrimPrefix(string(pair.Key), l.prefix+abandonedFolder)); m != nil && m.Retiring {
+			machines = append(machines, m.Name)
+		}
+	}
+	return machines, nil
 }
 
-// noteRetirement is part of the Publish that retires a machine.
-func (l *Leader) noteRetirement(ctx context.Context, next *topology.Topology, name string, silent bool) error {
-	machines, err := l.loadAbandoned(ctx, next)
-	if err != nil {
-		return err
-	}
-	if machines = slices.DeleteFunc(machines, func(other string) bool { return other == name }); silent {
-		machines = append(machines, name)
-	}
-	return l.Save(ctx, abandonedKey, machines)
+// noteRetirement is part of the Publish that retires a machine. It reads nothing, since for
+// some seconds after etcd has lost its leader, as with a zone, a member may answer no read.
+func (l *Leader) noteRetirement(ctx context.Context, name string, silent bool) error {
+	key := l.prefix + abandonedFolder + name
+	_, err := l.do(ctx, terse.Choose(silent, etcd.OpPut(key, ""), etcd.OpDelete(key)))
+	return err
 }

@@ -96,6 +96,6 @@ func retireMachine(ctx context.Context, l *Leader, name string) (any, error) {
 		if m.Retiring = true; seen.ZonesWithRouters(next) < had {
 			return fmt.Errorf("no other router of zone %s answers: start the host of its successor first", next.Zones[m.Zone])
 		}
-		return l.noteRetirement(ctx, next, name, !seen.Answers(name))
+		return l.noteRetirement(ctx, name, !seen.Answers(name))
 	})
 }

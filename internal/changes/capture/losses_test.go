@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/changes/decode"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/knownbug"
 )
@@ -172,7 +173,7 @@ func TestAReplicaReplacesASlotThatHasLostItsFile(t *testing.T) {
 	}
 	require.Eventually(t, func() bool {
 		_, _ = s.client.Exec(t.Context(), "COMMENT ON TABLE t IS 'news'")
-		return strings.Contains(dev.LogTail(replica.Log, 10000), "has lost the file")
+		return strings.Contains(dev.LogTail(replica.Log, 10000), decode.ErrUnsound.Error())
 	}, patience, 10*poll)
 	s.onPrimary("COMMIT PREPARED 'job'")
 	s.write(10)
