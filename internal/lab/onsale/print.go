@@ -38,6 +38,7 @@ func (r *Report) Print(w io.Writer) error {
 	row("read-backs", r.ReadBacks)
 
 	fmt.Fprintf(&b, "\nFailed attempts: %s\n", r.errorCounts())
+	fmt.Fprintf(&b, "Longest single attempt: %s\n", millis(r.All.LongestAttempt))
 	fmt.Fprintf(&b, "Commits in doubt: %d\n", r.InDoubt)
 	fmt.Fprintf(&b, "Greatest replica staleness seen: %s\n", millis(r.Staleness))
 	if r.Spread != nil {

@@ -62,6 +62,8 @@ type Latency struct {
 	P99    time.Duration `json:"p99_ns"`
 	P999   time.Duration `json:"p999_ns"`
 	Max    time.Duration `json:"max_ns"`
+	// LongestAttempt is the most that one try took, from when it had a connection.
+	LongestAttempt time.Duration `json:"longest_attempt_ns"`
 }
 
 // Stalls has the longest wait of a checkout, apart for those that a lost router failed.
@@ -160,6 +162,12 @@ func (r *Report) count(request *Request, outages []Outage) {
 		class.GaveUp++
 		r.All.GaveUp++
 	}
+	for i := range request.Attempts {
+		if a := &request.Attempts[i]; a.Router != noRouter {
+			class.LongestAttempt = max(class.LongestAttempt, a.Return-a.Call)
+		}
+	}
+	r.All.LongestAttempt = max(r.All.LongestAttempt, class.LongestAttempt)
 	second.Errors += r.countErrors(request)
 	if request.Kind.isCheckout() {
 		lost := touchedOutage(request, outages)

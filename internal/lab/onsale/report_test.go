@@ -29,7 +29,7 @@ func TestStallsRunFromTheIntendedStartAndKeepLostRoutersApart(t *testing.T) {
 	assert.Equal(t, Stall{Checkouts: 2, Wait: 500 * ms, Due: 900 * ms, Event: 7, Attempts: 2, InDatabase: 290 * ms}, report.Stall.Surviving)
 	assert.Equal(t, Stall{Checkouts: 1, Wait: 700 * ms, Due: 1000 * ms, Event: 7, Attempts: 2, InDatabase: 690 * ms}, report.Stall.Lost)
 	assert.Equal(t, Stall{Checkouts: 3, Wait: 700 * ms, Due: 1000 * ms, Event: 7, Attempts: 2, InDatabase: 690 * ms}, report.Stall.Longest())
-	assert.Equal(t, Latency{Served: 2, GaveUp: 1, P50: 500 * ms, P99: 700 * ms, P999: 700 * ms, Max: 700 * ms}, report.Checkouts)
+	assert.Equal(t, Latency{Served: 2, GaveUp: 1, P50: 500 * ms, P99: 700 * ms, P999: 700 * ms, Max: 700 * ms, LongestAttempt: 350 * ms}, report.Checkouts)
 	assert.Equal(t, map[string]int{codeRetry: 2, codeAbandoned: 1}, report.Errors)
 	assert.Equal(t, 1, report.InDoubt)
 	assert.InDelta(t, 2/1.7, report.Throughput, 0.001)

@@ -75,6 +75,7 @@ func (r *Report) merge(other *Report) {
 
 func (l *Latency) merge(other *Latency) {
 	l.Served, l.GaveUp, l.Max = l.Served+other.Served, l.GaveUp+other.GaveUp, max(l.Max, other.Max)
+	l.LongestAttempt = max(l.LongestAttempt, other.LongestAttempt)
 }
 
 func (s *Stalls) merge(other Stalls) {
