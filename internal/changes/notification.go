@@ -9,11 +9,12 @@ import (
 
 // NotificationsPurpose is that of a router's connection to a node, on behalf of its listeners. It has the
 // requests and blocks of Purpose, but the lines are notifications, and a vouch shifts no position.
-// A request for a snapshot gets one empty block, whose tip follows every commit that anyone has been told of.
+// A request for a snapshot gets one empty block, whose tip follows every commit that anyone has been told of,
+// and no notifying one that queries can't see.
 const NotificationsPurpose link.Purpose = "zoneproof-notifications/1"
 
-// SinceFounding asks for all the notifications of a shard that has just been added.
-var SinceFounding = Position{Ordinal: 1}
+// SinceJoin stands for the position at which a shard joined the cluster. No client could notify there before.
+var SinceJoin = Position{Ordinal: 1}
 
 // Notification is one committed call of pg_notify.
 type Notification struct {

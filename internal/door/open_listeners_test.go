@@ -19,13 +19,13 @@ import (
 	"zoneproof/internal/router/mover"
 )
 
-// Each part is expected to fail. They take turns on a cluster that begins with one shard.
-func TestOpenBugsOfListenersAndConsumers(t *testing.T) {
+// The parts take turns on a cluster that begins with one shard.
+func TestMovedListenersAndConsumers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, devtest.Start(t, dev.Options{Shards: 1, Routers: 1}).Steady()) // so the door has one link, also after the topology has changed
-	t.Run("a channel's past", func(t *testing.T) { testMovedListenerHearsThePast(t, r) })
+	t.Run("a channel's past", func(t *testing.T) { testMovedListenerSkipsThePast(t, r) })
 	t.Run("a consumer's snapshot", func(t *testing.T) { testSnapshotStaysOnItsRouter(t, r) })
-	testMovedListenerSkipsAShard(t, r)
+	testMovedListenerHearsANewShard(t, r)
 	testListenKeepsItsTimeout(t, r)
 }
 
@@ -49,7 +49,7 @@ func (c client) hears(sql string, want ...string) error {
 	return nil
 }
 
-func testMovedListenerHearsThePast(t *testing.T, r *rig) {
+func testMovedListenerSkipsThePast(t *testing.T, r *rig) {
 	listener, speaker := r.connect(t, r.url), r.connect(t, r.URL(0))
 	require.Equal(t, "LISTEN [I]", listener.ask("LISTEN seats"))
 	require.Equal(t, "BEGIN [T]", listener.ask("BEGIN")) // from here on the door learns no later position
@@ -57,7 +57,7 @@ func testMovedListenerHearsThePast(t *testing.T, r *rig) {
 	require.Equal(t, "LISTEN COMMIT [T]", listener.ask("LISTEN prices; COMMIT AND CHAIN"))
 	r.move()
 	require.Equal(t, "NOTIFY [I]", speaker.ask("NOTIFY prices, 'after'"))
-	knownbug.Expect(t, "listeners-position-is-guessed", listener.hears("ROLLBACK", "after"), "heard [before after]")
+	require.NoError(t, listener.hears("ROLLBACK", "after"))
 }
 
 // A door moves a session whose bookmark is free whenever it balances its routers.
@@ -80,7 +80,7 @@ func testSnapshotStaysOnItsRouter(t *testing.T, r *rig) {
 	knownbug.Expect(t, "doors-balancing-breaks-a-snapshot", fetch(string(first.Rows[0][0])).Err, "55000")
 }
 
-func testMovedListenerSkipsAShard(t *testing.T, r *rig) {
+func testMovedListenerHearsANewShard(t *testing.T, r *rig) {
 	listener, speaker, router := r.connect(t, r.url), r.connect(t, r.URL(0)), admin.Remote(r.URL(0))
 	speaker.ask(`CREATE TABLE orders (k bigint, note text); SELECT zoneproof.shard_table('orders', 'k');
 		CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('orders', NEW.note); RETURN NULL; END $$;
@@ -109,17 +109,12 @@ func testMovedListenerSkipsAShard(t *testing.T, r *rig) {
 	r.AwaitWritable(0, 1)
 	r.move()
 	require.Equal(t, "INSERT 0 1 [I]", speaker.ask("INSERT INTO orders VALUES (42, 'second')"))
-	err = listener.hears("ROLLBACK", "first", "second")
-	t.Run("an added shard", func(t *testing.T) { knownbug.Expect(t, "listeners-position-is-guessed", err, "heard [second]") })
+	require.NoError(t, listener.hears("ROLLBACK", "first", "second"))
 }
 
 func testListenKeepsItsTimeout(t *testing.T, r *rig) {
 	c := r.connect(t, r.URL(0))
 	require.Equal(t, "SET [I]", c.ask("SET statement_timeout = '500ms'"))
 	r.Kill("node:1a", "node:1b", "node:1c")
-	var err error
-	if answer := c.ask("LISTEN sold"); answer != "57014 [I]" {
-		err = fmt.Errorf("it gave %s", answer)
-	}
-	t.Run("a timeout", func(t *testing.T) { knownbug.Expect(t, "listen-outlasts-its-timeout", err, "40001") })
+	require.Equal(t, "57014 [I]", c.ask("LISTEN sold"))
 }

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -23,7 +24,12 @@ func TestListenersAndConsumersCarryOnThroughARollback(t *testing.T) {
 	u.connect(2)
 	u.insist("CREATE TABLE fares (price int)")
 
+	u.awaitWhole()
+	floor := filepath.Join(u.shards()[0][0].DataDir, "changes", "FFFFFFFFFFFFFFFF-FFFFFFFF.log")
+	require.FileExists(t, floor)
 	u.restartOnly("node:0a", released)
+	u.awaitWhole()
+	require.NoFileExists(t, floor, "that release may pass over notifications, and doesn't say so there")
 	u.insist("INSERT INTO fares VALUES (1); NOTIFY sold, 'beside an old replica'")
 	requireHeard := func(payload string) {
 		heard, err := hear(t, listener)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestAListenerOutlastsTwoRestartsBesideACutOffSeat(t *testing.T) {
@@ -41,8 +40,6 @@ func TestAListenerOutlastsTwoRestartsBesideACutOffSeat(t *testing.T) {
 	s.Heal(s.a.Name)
 	s.cast()
 	s.Resume(router)
-	if err = hear(); err == nil {
-		err = hear()
-	}
-	knownbug.Expect(t, "listeners-position-is-guessed", err, "72000")
+	require.NoError(t, hear())
+	require.NoError(t, hear())
 }

@@ -73,8 +73,7 @@ func (s *stage) readBeside(reader *client, release func()) string {
 	return got.value
 }
 
-// Each part is expected to fail.
-func TestOpenBugsOfACommitThatQueriesCannotSeeYet(t *testing.T) {
+func TestACommitThatQueriesCannotSeeYet(t *testing.T) {
 	s := newStage(t, dev.Options{})
 	t.Run("a read after a replica's", func(t *testing.T) {
 		reader := s.readOn(s.a)
@@ -85,19 +84,25 @@ func TestOpenBugsOfACommitThatQueriesCannotSeeYet(t *testing.T) {
 		then := s.readBeside(reader, release)
 		knownbug.Expect(t, "primary-shows-less-than-a-replica", terse.Choose(then == old, errors.New("it read the old value again"), nil), "old value")
 	})
-	t.Run("a new listener", func(t *testing.T) {
-		s.must(`CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('t', NEW.n::text); RETURN NULL; END $$;
-			CREATE TRIGGER tell AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION tell()`)
-		listener := s.Connect(routerIn(s.p.Zone))
-		reader := &client{t, listener.PgConn()}
-		release := s.holdUnshown(addSQL(1))
-		reader.must("LISTEN t")
-		seen := s.readBeside(reader, release)
-		require.NotEqual(t, seen, s.must(readSQL(1)))
-		s.must("NOTIFY t, 'later'")
-		first, err := listener.WaitForNotification(t.Context())
-		require.NoError(t, err)
-		missed := first.Payload == "later"
-		knownbug.Expect(t, "listeners-position-is-guessed", terse.Choose(missed, errors.New("it neither saw the commit nor heard of it"), nil), "neither saw")
-	})
+	t.Run("a new listener", func(t *testing.T) { testNewListenerWaits(t, s) })
+}
+
+func testNewListenerWaits(t *testing.T, s *stage) {
+	s.must(`CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_notify('t', NEW.n::text); RETURN NULL; END $$;
+		CREATE TRIGGER tell AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION tell()`)
+	listener := s.Connect(routerIn(s.p.Zone))
+	reader := &client{t, listener.PgConn()}
+	release := s.holdUnshown(addSQL(1))
+	reader.must("SET statement_timeout = '1s'")
+	err := (<-reader.send("LISTEN t")).err
+	release()
+	require.ErrorContains(t, err, "57014", "it would neither have seen the commit nor heard of it")
+	reader.must("RESET statement_timeout")
+
+	open := s.near(s.p, "BEGIN; NOTIFY t, 'open'") // which holds up no listener
+	reader.must("LISTEN t")
+	open.must("COMMIT")
+	first, err := listener.WaitForNotification(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "open", first.Payload)
 }

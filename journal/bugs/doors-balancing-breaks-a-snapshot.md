@@ -8,4 +8,4 @@
 
 **Not fixed.** A cure is to give the bookmark a cost while the session's feed is inside a snapshot.
 
-**Test.** `TestOpenBugsOfListenersAndConsumers`, in its part "a consumer's snapshot", is expected to fail. It checks that the bookmark is free, and then forces the move.
+**Test.** `TestMovedListenersAndConsumers`, in its part "a consumer's snapshot", is expected to fail. It checks that the bookmark is free, and then forces the move.

@@ -1,11 +1,11 @@
-# A listener hears nothing after a Flush (open)
+# A listener hears nothing after a Flush
 
 **Found by** an independent tester of clients and notifications, in release 0.4.0.
 
-**How it shows.** An idle listener sends Flush with no Sync, as some drivers do to close a statement. It gets no notification until its next query, so one that only waits never does.
+**How it showed.** An idle listener sends Flush with no Sync, as some drivers do to close a statement. It gets no notification until its next query, so one that only waits never does.
 
-**Cause.** `mayNotify` needs `timeouts.ready`, which every command clears, and only a ReadyForQuery sets.
+**Cause.** `mayNotify` needed `timeouts.ready`, which every command clears, and only a ReadyForQuery sets.
 
-**Not fixed.** A cure is to ask whether a transaction is open.
+**Fix.** It asks whether a command has opened a transaction, as any does but Close, Flush and a stray part of a `COPY`. Those no longer start the clock of `transaction_timeout` either.
 
-**Test.** `TestOpenBugsOfPlainSQL`, in its part "a listener that flushes", is expected to fail.
+**Test.** `TestNotifications`, in `testIdleListeners`, which stock PostgreSQL passes too.

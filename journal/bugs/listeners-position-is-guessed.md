@@ -1,8 +1,8 @@
-# A listener's position is guessed (open)
+# A listener's position is guessed
 
 **Found by** an independent tester of clients and notifications, and one of storage, in release 0.4.0.
 
-**How it shows.** In four ways:
+**How it showed.** In four ways:
 
 1. A client runs `LISTEN` and then reads. It neither sees a transaction that was committing meanwhile, nor gets its notification.
 2. A listener behind a door is in a block while a shard joins and notifies. A seat of that shard restarts, and the session moves. It never gets that notification, and stays open.
@@ -11,11 +11,27 @@
 
 **Cause.** In the same order:
 
-1. `sendPresent` answers with the primary's durable position. PostgreSQL shows a commit to queries only after its record is there.
-2. A door has no position for the new shard, so the next router asks for `SinceFounding`. `ServeListener` takes that for `NotifiedAfter`, which the restart has raised to the log's tip.
-3. A bookmark has the channels' names, but not where each began.
-4. A log that opens forgets its notifications, in case release 0.3.1 wrote it. The seat that kept running catches up from such a log, and forgets them too.
+1. The primary answered with its durable position. PostgreSQL shows a commit to queries only after its record is there.
+2. A door has no position for the new shard, so the next router asked for all since its founding. The seat took that for the oldest position that it could serve, which the restart had raised.
+3. A bookmark had the channels' names, but not where each began.
+4. A log that opened forgot its notifications, in case release 0.3.1 had written it. The seat that kept running caught up from such a log, and forgot them too.
 
-**Not fixed.** The cure gives every channel a real position on every shard, and every seat a durable floor. A new position must precede any commit that queries can't see yet. Bookmarks would grow.
+**Fix.**
 
-**Test.** `TestOpenBugsOfACommitThatQueriesCannotSeeYet` has the first, `TestOpenBugsOfListenersAndConsumers` the next two, and `TestAListenerOutlastsTwoRestartsBesideACutOffSeat` the last. All are expected to fail.
+1. The primary gives that position only once every transaction that had notified by then has ended, or its own decoder has passed the position. The first is read from `pg_locks`, and is nearly always so at once.
+   The second tells a transaction that stays open from one that is committing, since the decoder passes no notification that queries can't see.
+2. The request now stands for the position of the shard's join, which `zoneproof.joins` already had. A seat that lacks anything after that refuses it, as it would any other.
+3. A bookmark has the starts of the channels that are ahead of the session's positions. Those of one commit share an entry.
+4. The log's floor is on disk before any block that passes a gap. Its file is named as a last segment with no whole block, which every earlier release deletes when it opens the log. So a rollback voids it.
+
+A router also asks again if a vouch comes while it asks, since it would not know the position's era.
+
+**Not taken.** A position before every commit that doesn't show would need no wait, but would give the listener later commits that were acknowledged before its `LISTEN`.
+Always waiting for the decoder would add 100 ms to each `LISTEN`, and fail it whenever decoding lags. A mark in the file of eras would survive an earlier release that can't rewrite that file on a full disk.
+
+**Cost.** `LISTEN` reads `pg_locks` once on each primary, shared by those who ask together. Beside an open transaction that has notified, it waits for the decoder, and gets 40001 if that takes too long.
+A seat syncs 29 bytes every five minutes, and when it drops a segment that may have notifications.
+
+**Test.** `TestACommitThatQueriesCannotSeeYet` has the first, `TestMovedListenersAndConsumers` the next two, and `TestAListenerOutlastsTwoRestartsBesideACutOffSeat` the last.
+As an expected failure that one rested on a race, since the bug showed only if the returning seat copied a restarted log. `TestNotificationsFollowAnyPositionAndNoConsumerSeesThem` shows it every time, by opening
+the log again between any two blocks. `TestListenersAndConsumersCarryOnThroughARollback` checks that 0.4.0 deletes the file.

@@ -8,4 +8,4 @@
 
 **Not fixed.** A cure is to have such a read wait, before its snapshot, for the commits of its keys that are under way. `commits.Order` counts those already.
 
-**Test.** `TestOpenBugsOfACommitThatQueriesCannotSeeYet`, in its part "a read after a replica's", is expected to fail.
+**Test.** `TestACommitThatQueriesCannotSeeYet`, in its part "a read after a replica's", is expected to fail.

@@ -26,11 +26,11 @@ and routers pass on only what follows the last position, so one that was logged 
 
 **No gap in a log.** A notification is logged before the first tip that passes its transaction, and after every tip before that. A peer that
 copies from a tip gets all from the start of that tip's transaction. Each log knows a position after which it has them all. That is raised
-before it takes a block from a seat of 0.3.1, or from a peer that lacks some, or passes a transaction that can't be decoded. It starts at the
-tip, since the last run may have been of 0.3.1. A seat refuses a listener that is before it, and the router tries the others.
+before it takes a block from a seat of 0.3.1, or from a peer that lacks some, or passes a transaction that can't be decoded. It is on disk
+before any block that passes a gap, in a file that earlier releases delete. With no such file it starts at the tip. A seat refuses a listener that is before it, and the router tries the others.
 
-**No gap in a session.** Before `LISTEN` commits, each primary gives its durable position, and the router starts to keep what follows. An
-added shard is read from its start. Positions move only with the output that has the notifications, in one bookmark. The channels are kept under
+**No gap in a session.** Before `LISTEN` commits, each primary gives its durable position once queries see all that has notified before that, and
+the router starts to keep what follows. An added shard is read from its join. A bookmark has each channel's start while that is ahead of the session. Positions move only with the output that has the notifications, in one bookmark. The channels are kept under
 the empty key, which a router of 0.3.1 takes for a malformed bookmark. So it refuses the session, and doesn't leave it deaf.
 
 A vouch may give positions again, so it closes the listeners of that shard.

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/chans"
-	"zoneproof/internal/node/duty"
 )
 
 // notificationsLast is the least time for which a seat serves a notification, and half the most.
@@ -58,16 +56,18 @@ func (c *Capture) ServeListener(ctx context.Context, conn net.Conn, _ string) er
 		out.tip.Through = request.After
 		defer out.beat(ctx)()
 		now, _ := c.Seat.Current()
-		if request.Snapshot {
-			return sendPresent(ctx, now.Primary, out)
-		}
-		if t := c.term.Load(); t == nil || !sameTerm(t.duty, now) {
+		t := c.term.Load()
+		if t == nil || !sameTerm(t.duty, now) {
 			return errNotLive
 		}
-		after := request.After
-		if after == changes.SinceFounding {
-			after = c.log.NotifiedAfter()
+		if request.Snapshot {
+			return t.sendPresent(ctx, out)
 		}
+		after, err := t.locate(ctx, request.After)
+		if err != nil {
+			return err
+		}
+		out.reached(after)
 		reader, err := c.log.ReadWithNotifications(after)
 		if err != nil {
 			return err
@@ -75,17 +75,6 @@ func (c *Capture) ServeListener(ctx context.Context, conn net.Conn, _ string) er
 		eras := c.eras.Load()
 		return c.sendLog(ctx, out, eras, c.within(eras, c.notifying(out, after)), reader, c.awaitLines(ctx, after))
 	})
-}
-
-func sendPresent(ctx context.Context, primary duty.Primary, out *outlet) error {
-	if primary == nil {
-		return errors.New("only the primary knows what has been committed")
-	}
-	durable, err := duty.Wait(ctx, primary)
-	if err != nil {
-		return err
-	}
-	return errors.Join(out.send(changes.NewBlock(changes.KindLines, changes.Tip{Through: changes.Reached(durable)}, nil)), out.flush())
 }
 
 // notifying sends the notifications that follow a position. Of other blocks, heartbeats tell how far they reach.

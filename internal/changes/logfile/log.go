@@ -50,7 +50,7 @@ type segment struct {
 	// The times of its first and last lines, which are zero while it has none.
 	first, last time.Time
 	waypoints   []waypoint
-	// notified is the position of its last notification, and notifying says that no lines have followed that.
+	// notified is at or after its last notification, and notifying says that no lines have followed that.
 	notified  changes.Position
 	notifying bool
 }
@@ -69,13 +69,15 @@ type Log struct {
 	lastLine changes.Position
 	// seconded is how far another seat finds the lines too old.
 	seconded changes.Position
+	// savedFloor is what floorMark is known to say, or zero.
+	savedFloor changes.Position
 
 	mu       sync.Mutex
 	segments []segment
 	numbered int
 	tip      changes.Tip
 	changed  chan struct{}
-	// notifiedAfter needs only mu. It begins at the tip, since the last run may have been of a release that logs no notifications.
+	// notifiedAfter needs only mu.
 	notifiedAfter changes.Position
 }
 
@@ -88,7 +90,7 @@ func Open(dir string, limits Limits) (*Log, error) {
 	if err := errors.Join(os.MkdirAll(dir, 0o700), l.list(), l.recover()); err != nil {
 		return nil, fmt.Errorf("open the change log: %w; without %s the node fetches it from a peer", err, dir)
 	}
-	l.notifiedAfter = l.tip.Through
+	l.loadFloor()
 	return l, nil
 }
 
@@ -139,6 +141,9 @@ func (l *Log) Reset(tip changes.Tip) error {
 	}
 	l.lastLine = tip.Through
 	l.ForgetNotifications(tip.Through)
+	if err := l.saveFloor(); err != nil {
+		return err
+	}
 	return l.begin(tip)
 }
 
@@ -201,7 +206,7 @@ func (l *Log) Append(block changes.Block) error {
 
 func (l *Log) write(block changes.Block) error {
 	now := time.Now()
-	if err := l.trim(now); err != nil {
+	if err := errors.Join(l.saveFloor(), l.trim(now)); err != nil {
 		return err
 	}
 	last := &l.segments[len(l.segments)-1]

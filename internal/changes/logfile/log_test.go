@@ -86,7 +86,7 @@ func between(after changes.Position, last int) (positions []string) {
 }
 
 func segments(t require.TestingT, dir string) (paths []string, size int64) {
-	paths, err := filepath.Glob(filepath.Join(dir, "*"))
+	paths, err := filepath.Glob(filepath.Join(dir, "0*"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		info, err := os.Stat(path)
@@ -237,7 +237,7 @@ func TestALargeBlockIsReadFromTheFile(t *testing.T) {
 	require.Nil(t, rest)
 	require.True(t, huge == string(part.Body()))
 
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	paths, _ := segments(t, dir)
 	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("y"), changes.SmallBytes)

@@ -3,6 +3,7 @@ package logfile_test
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,7 @@ func TestNotificationsFollowAnyPositionAndNoConsumerSeesThem(t *testing.T) {
 		log := filled(r, dir, 0)
 		defer func() { require.NoError(r, log.Close()) }()
 		var notified, lines []changes.Position
+		var lost changes.Position
 		for n := 1; n <= 30; n++ {
 			for ordinal := range rapid.IntRange(0, 3).Draw(r, "notifications") {
 				next := changes.Notification{At: at(n, ordinal+1), Channel: "c", Payload: strings.Repeat("x", rapid.SampledFrom([]int{1, 40_000}).Draw(r, "size"))}
@@ -34,7 +36,18 @@ func TestNotificationsFollowAnyPositionAndNoConsumerSeesThem(t *testing.T) {
 			} else {
 				block = changes.NewBlock(changes.KindLines, block.Tip(), nil)
 			}
+			if rapid.IntRange(0, 19).Draw(r, "loses") == 0 {
+				lost = block.Tip().Through
+				log.ForgetNotifications(lost)
+			}
 			require.NoError(r, log.Append(block))
+			if rapid.IntRange(0, 9).Draw(r, "restarts") == 0 {
+				floor := log.NotifiedAfter()
+				require.NoError(r, log.Close())
+				log = open(r, dir)
+				require.Equal(r, floor, log.NotifiedAfter())
+			}
+			require.False(r, log.NotifiedAfter().Before(lost))
 		}
 		after := at(rapid.IntRange(1, 30).Draw(r, "commit"), 0).BeforeCommit()
 		following := func(all []changes.Position) []changes.Position {
@@ -47,6 +60,7 @@ func TestNotificationsFollowAnyPositionAndNoConsumerSeesThem(t *testing.T) {
 			require.Equal(r, following(notified), readNotifications(r, log, after))
 		}
 		require.NoError(r, log.Close())
+		require.NoError(r, os.Truncate(filepath.Join(dir, "FFFFFFFFFFFFFFFF-FFFFFFFF.log"), changes.PositionBytes))
 		log = open(r, dir)
 		reader, err := log.Read(after)
 		require.NoError(r, err)
@@ -55,7 +69,7 @@ func TestNotificationsFollowAnyPositionAndNoConsumerSeesThem(t *testing.T) {
 		require.NoError(r, err)
 		require.Len(r, seen, len(following(lines)))
 		tip, _ := log.Tip()
-		require.Equal(r, tip.Through, log.NotifiedAfter(), "the last run may have been of an earlier release")
+		require.Equal(r, tip.Through, log.NotifiedAfter(), "it has no sound mark")
 	})
 }
 

@@ -19,7 +19,7 @@ func (l *Log) list() error {
 		return err
 	}
 	for _, entry := range entries {
-		if strings.Contains(entry.Name(), movedSuffix) {
+		if strings.Contains(entry.Name(), movedSuffix) || entry.Name() == floorMark.floor.String()+suffix {
 			continue
 		}
 		floor, err := changes.ParsePosition(strings.TrimSuffix(entry.Name(), suffix))

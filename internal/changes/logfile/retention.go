@@ -67,12 +67,15 @@ func (l *Log) Second(expired changes.Position) {
 
 // dropOldest syncs each removal, since one that was undone would leave a hole.
 func (l *Log) dropOldest() error {
+	l.ForgetNotifications(l.segments[0].notified)
+	if err := l.saveFloor(); err != nil {
+		return err
+	}
 	for _, path := range []string{l.movedPath(l.segments[0]), l.path(l.segments[0])} {
 		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}
-	l.ForgetNotifications(l.segments[0].notified)
 	l.change(func() { l.segments = l.segments[1:] })
 	return disk.SyncDir(l.dir)
 }

@@ -101,6 +101,8 @@ func TestNotifications(t *testing.T) {
 			assert.Equal(t, want, heard, script)
 		}
 	}
+	testIdleListeners(t, s.stockURL)
+	testIdleListeners(t, s.URL(0))
 	w.cluster.refused("ALTER TABLE said ADD rung bool DEFAULT ring()", "DO 'BEGIN ALTER TABLE said ADD rung bool DEFAULT ring(); END'")
 	w.cluster.refused("DO 'BEGIN NOTIFY a; END'", "DO 'BEGIN LISTEN a; END'", "DO $$ BEGIN EXECUTE 'NOTI' || 'FY a'; END $$",
 		"BEGIN READ ONLY; NOTIFY a", "SELECT pg_notify(channel, payload) FROM said")

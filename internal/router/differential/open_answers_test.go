@@ -1,7 +1,6 @@
 package differential
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +32,6 @@ func TestOpenBugsOfPlainSQL(t *testing.T) {
 		"a trigger that a block made":       testTriggersMadeInABlock,
 		"a variable named notify":           testVariableNamedNotify,
 		"the most parameters":               testTheMostParameters,
-		"a listener that flushes":           testListenerThatFlushes,
 		"pg-boss's options":                 testOptionsOfPGBoss,
 		"pg_dump":                           testStockDumps,
 	})
@@ -155,24 +152,6 @@ func testTheMostParameters(t *testing.T, s servers) {
 	_, err := c.conn.ExecParams(t.Context(), "SELECT k FROM chores WHERE k IN ($1, $2, $3, $4, $5, $65535) ORDER BY k LIMIT 5 FOR UPDATE SKIP LOCKED",
 		values, slices.Repeat([]uint32{pgtype.Int8OID}, most), nil, nil).Close()
 	knownbug.Expect(t, "most-parameters-give-a-protocol-error", err, "08P01")
-}
-
-func testListenerThatFlushes(t *testing.T, s servers) {
-	flusher, other := connect(t, s.URL(0)), connect(t, s.URL(0))
-	flusher.must("LISTEN wake")
-	other.must("LISTEN wake")
-	flusher.conn.Frontend().Send(&pgproto3.Close{ObjectType: 'S', Name: "once"})
-	flusher.conn.Frontend().Send(&pgproto3.Flush{})
-	require.NoError(t, flusher.conn.Frontend().Flush())
-	closed, err := flusher.conn.ReceiveMessage(t.Context())
-	require.NoError(t, err)
-	require.IsType(t, &pgproto3.CloseComplete{}, closed)
-	connect(t, s.URL(0)).must("NOTIFY wake")
-	require.NoError(t, other.conn.WaitForNotification(t.Context()))
-
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // their router has it by now
-	defer cancel()
-	knownbug.Expect(t, "listener-is-deaf-after-a-flush", flusher.conn.WaitForNotification(ctx), "deadline exceeded")
 }
 
 // These stand for what pg-boss sends with its options transactional and useListenNotify.

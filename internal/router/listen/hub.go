@@ -5,6 +5,7 @@
 package listen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,6 +43,10 @@ type cursor struct {
 	_     struct{} `cbor:",toarray"`
 	At    changes.Position
 	Vouch uint64
+}
+
+func (c cursor) precedes(later cursor) bool {
+	return cmp.Or(cmp.Compare(c.Vouch, later.Vouch), c.At.Compare(later.At)) < 0
 }
 
 // Hub holds what the listeners of one router share. It does nothing while there are none.
@@ -138,7 +143,7 @@ func (h *Hub) tune(l *listener, channels []string) {
 // attach gives a listener a stream on every shard, which is not ahead of it.
 func (h *Hub) attach(l *listener) {
 	for len(l.places) < h.view.Map().Shards() {
-		l.places = append(l.places, place{from: cursor{At: changes.SinceFounding}})
+		l.places = append(l.places, place{from: cursor{At: changes.SinceJoin}})
 	}
 	for shard := range l.places {
 		p := &l.places[shard]
@@ -185,7 +190,7 @@ func (h *Hub) start(shard int, from cursor) *stream {
 func (h *Hub) deliver(s *stream, all []changes.Notification, through changes.Position) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if s.At == changes.SinceFounding {
+	if s.At == changes.SinceJoin {
 		s.Vouch = h.view.LatestVouch(s.shard)
 	}
 	h.checkVouch(s)
@@ -234,7 +239,7 @@ func (h *Hub) fail(s *stream, cause error) {
 }
 
 func (h *Hub) checkVouch(s *stream) {
-	if s.At != changes.SinceFounding && h.view.LatestVouch(s.shard) > s.Vouch {
+	if s.At != changes.SinceJoin && h.view.LatestVouch(s.shard) > s.Vouch {
 		h.fail(s, errVouched)
 	}
 }

@@ -7,16 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
-	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
-	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/router/resume"
 )
 
 // maxChannels bounds one session's, which a door keeps.
@@ -30,7 +26,8 @@ type Change struct {
 	Listens bool
 }
 
-// channels has, for each of a session's, the shards' positions when it began to listen there. It is nil after a move.
+// channels has, for each of a session's, the shards' positions when it began to listen there.
+// Those of one commit share a slice. After a move it is nil, unless the session has yet to pass it.
 type channels map[string][]cursor
 
 // Session is one session's channels. Only its goroutine uses it.
@@ -49,6 +46,8 @@ type heard struct {
 	// given is how far the client has been told, as of givenAt.
 	given   []cursor
 	givenAt time.Time
+	// adopted has the starts of a bookmark's channels.
+	adopted channels
 	// The door lacks the channels, or the positions.
 	newChannels, newPositions bool
 }
@@ -102,9 +101,12 @@ func (h *Hub) findPresent(ctx context.Context, present []cursor) error {
 	asking, ctx := errgroup.WithContext(ctx)
 	for shard := range present {
 		asking.Go(func() (err error) {
-			present[shard].At, err = h.shards.Present(ctx, shard)
-			present[shard].Vouch = h.view.LatestVouch(shard)
-			return err
+			for c := &present[shard]; ; { // a vouch meanwhile leaves the position's era in doubt
+				c.Vouch = h.view.LatestVouch(shard)
+				if c.At, err = h.shards.Present(ctx, shard); err != nil || c.Vouch == h.view.LatestVouch(shard) {
+					return err
+				}
+			}
 		})
 	}
 	return asking.Wait()
@@ -158,7 +160,7 @@ func (s *Session) Deliver(out *pgmsg.Output) *pgconn.PgError {
 	}
 	queue, lost := s.take()
 	for _, n := range queue {
-		if since, listens := s.channels[n.Channel]; listens && (n.shard >= len(since) || since[n.shard].At.Before(n.At)) {
+		if since, listens := s.channels[n.Channel]; listens && (n.shard >= len(since) || since[n.shard].precedes(cursor{At: n.At, Vouch: s.given[n.shard].Vouch})) {
 			out.Send(&pgproto3.NotificationResponse{PID: n.PID, Channel: n.Channel, Payload: n.Payload})
 		}
 	}
@@ -184,67 +186,4 @@ func (s *Session) take() (queue []queued, lost error) {
 		}
 	}
 	return queue, l.lost
-}
-
-// Unkept reports whether Keeps has anything to add.
-func (s *Session) Unkept() bool { return s.heard != nil && (s.newChannels || s.newPositions) }
-
-// Keeps adds to a list what a door lacks.
-func (s *Session) Keeps(keeps []protocol.Keep) []protocol.Keep {
-	if !s.Unkept() {
-		return keeps
-	}
-	if s.newChannels {
-		keeps = append(keeps, s.channels.keep())
-	}
-	s.newChannels, s.newPositions = false, false
-	return append(keeps, s.keepPositions())
-}
-
-// KeepsIfCommitted adds what a commit would change.
-func (s *Session) KeepsIfCommitted(keeps []protocol.Keep) []protocol.Keep {
-	if s.heard == nil || s.next == nil {
-		return keeps
-	}
-	return append(keeps, s.keepPositions(), s.next.keep())
-}
-
-// keep has an empty key, for which a router of release 0.3.1 refuses the session. It would ignore any other, and never notify it.
-func (c channels) keep() (keep protocol.Keep) {
-	if len(c) > 0 {
-		keep.Value, _ = cbor.Marshal(slices.Collect(maps.Keys(c))) // texts always encode
-	}
-	return keep
-}
-
-func (s *Session) keepPositions() protocol.Keep {
-	value, _ := cbor.Marshal(s.given) // so do numbers
-	return protocol.Keep{Key: []byte{resume.KeptPositions}, Value: value}
-}
-
-// Adopt takes one of those from another router. The session listens once it has both.
-func (s *Session) Adopt(keep protocol.Keep) bool {
-	if s.heard == nil {
-		s.heard = new(heard)
-	}
-	var names []string
-	switch {
-	case len(keep.Key) > 0 && s.listener != nil:
-	case len(keep.Key) > 0:
-		if cbor.Unmarshal(keep.Value, &s.given) != nil || len(s.given) > s.hub.view.Map().Shards() ||
-			slices.ContainsFunc(s.given, func(c cursor) bool { return c.At.Before(changes.SinceFounding) || c.At.InSnapshot() }) {
-			return false
-		}
-	case len(keep.Value) > 0 && (cbor.Unmarshal(keep.Value, &names) != nil || len(names) > maxChannels):
-		return false
-	default:
-		s.channels = channels{}
-		for _, name := range names {
-			s.channels[name] = nil
-		}
-	}
-	if s.newChannels, s.newPositions = true, true; s.given != nil && s.channels != nil {
-		s.subscribe()
-	}
-	return true
 }

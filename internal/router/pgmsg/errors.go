@@ -33,7 +33,9 @@ const (
 // These are shared, and never changed.
 var (
 	ErrCanceled = NewError(CodeCanceled, "canceling statement due to user request")
-	ErrFailed   = NewError(CodeFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	// ErrStatementTimeout ends a statement that has outlasted statement_timeout.
+	ErrStatementTimeout = NewError(CodeCanceled, "canceling statement due to statement timeout")
+	ErrFailed           = NewError(CodeFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 
 	ErrUnknownOutcome = &pgconn.PgError{
 		Code:    CodeUnknownOutcome,

@@ -116,6 +116,7 @@ const (
 	KeptEvictions = 'e' // The value has the claims of earlier routers that may still hold locks.
 	KeptDraw      = 'q' // and the sequence's name. The value is the shard that the session last drew from.
 	KeptPositions = 'n' // The value says how far the session has been notified. Its channels have the empty key.
+	KeptStarts    = 'b' // The value says where the channels began that are ahead of those positions.
 	KeptOpening   = 'o' // The value has the shard and the wire.Opening of the last block that wrote one key.
 	// The previous release also keeps 'd', which this one ignores.
 )

@@ -2,7 +2,7 @@ package session
 
 // mayNotify reports whether the client may be sent notifications: between transactions, and not before a round that another router may have run.
 func (s *session) mayNotify() bool {
-	return s.Channels.Listening() && s.timeouts.ready && !s.Tx.Explicit() && (s.carried == nil || s.carried.takeover == nil)
+	return s.Channels.Listening() && !s.timeouts.begun && !s.skipping && !s.Tx.Explicit() && (s.carried == nil || s.carried.takeover == nil)
 }
 
 // notify adds those that have come. If some are lost, that is the session's last word.

@@ -26,7 +26,7 @@ func (s *session) noteStatement(c *command) {
 		return
 	}
 	if l.repeats == 0 || l.command != s.Command() {
-		l.repeats, l.timeout = 0, txn.After(s.Settings().Timeouts.Statement, errStatementTimeout)
+		l.repeats, l.timeout = 0, txn.After(s.Settings().Timeouts.Statement, pgmsg.ErrStatementTimeout)
 	}
 	l.beginning, l.command, l.output = s.Beginning(), s.Command(), s.Out.Position()
 }

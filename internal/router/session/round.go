@@ -35,6 +35,14 @@ type command struct {
 
 func (c *command) endsTransaction() bool { return c.kind == pgmsg.Sync || c.kind == endOfQuery }
 
+func (c *command) opensTransaction() bool {
+	switch c.kind {
+	case pgmsg.Close, pgmsg.Flush, pgmsg.CopyData, pgmsg.CopyDone, pgmsg.CopyFail:
+		return false
+	}
+	return true
+}
+
 // round is the memory of a session at work. It keeps the commands until they
 // have run, so that they can run again if a stale catalog routed them.
 type round struct {
@@ -208,7 +216,7 @@ func (s *session) sync(simple bool) error {
 }
 
 func (s *session) ready() {
-	s.timeouts.ready = true
+	s.timeouts.ready, s.timeouts.begun = true, false
 	s.Rest()
 	s.ResetWait()
 	s.settings.Report()

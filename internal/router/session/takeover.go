@@ -55,7 +55,8 @@ func (c *carried) greet() (taken bool, err error) {
 	if c.tx.Restore(t.state); flags.Has(resume.Interrupted) || flags.Has(resume.Used) && !t.Sent {
 		c.tx.Evict()
 	}
-	c.consumed, s.skipping, s.timeouts.ready = c.Consumed(), flags.Has(resume.Skipping), true
+	c.consumed, s.skipping = c.Consumed(), flags.Has(resume.Skipping)
+	s.timeouts.ready, s.timeouts.begun = true, s.skipping || flags.Has(resume.Used)
 	switch s.Rest(); {
 	case flags.Has(resume.Interrupted):
 		err = c.endInterrupted(t)
@@ -88,7 +89,7 @@ func (c *carried) readTakeover() (*takeover, error) {
 
 func (c *carried) adopt(keep protocol.Keep) error {
 	switch {
-	case len(keep.Key) == 0 || keep.Key[0] == resume.KeptPositions:
+	case len(keep.Key) == 0 || keep.Key[0] == resume.KeptPositions || keep.Key[0] == resume.KeptStarts:
 		return terse.Choose[error](c.s.Channels.Adopt(keep), nil, errBadBookmark)
 	case keep.Key[0] == resume.KeptStatement:
 		return c.names.Adopt(string(keep.Key[1:]), keep.Value)

@@ -19,7 +19,6 @@ import (
 // clocks start later than the router's, and nodes keep them from ever counting as idle.
 
 var (
-	errStatementTimeout   = pgmsg.NewError(pgmsg.CodeCanceled, "canceling statement due to statement timeout")
 	errTransactionTimeout = timedOut("25P04", "transaction")
 	errIdleInTransaction  = timedOut("25P03", "idle-in-transaction")
 	errIdleSession        = timedOut("57P05", "idle-session")
@@ -36,6 +35,8 @@ type timeouts struct {
 	running bool
 	// ready says that the last thing that the client was sent is a ReadyForQuery.
 	ready bool
+	// begun says that a command since then has opened a transaction, as any does but Close, Flush and a stray part of a COPY.
+	begun bool
 
 	// Only the session changes armed and idle, under mu, so it reads them freely.
 	mu    sync.Mutex
@@ -85,7 +86,7 @@ func (s *session) readIdle() (kind byte, body []byte, err error) {
 	t, limits := &s.timeouts, s.Settings().Timeouts
 	t.statement, t.running = txn.Deadline{}, false
 	var d txn.Deadline
-	if s.Tx.Explicit() || !t.ready {
+	if s.Tx.Explicit() || t.begun {
 		d = s.transactionDeadline()
 	}
 	if t.ready && s.Tx.Explicit() {
@@ -109,7 +110,10 @@ func (s *session) transactionDeadline() txn.Deadline {
 // have the sum of their times. Their backend holds each to its own.
 func (s *session) timeCommand(c *command) error {
 	t, limits := &s.timeouts, s.Settings().Timeouts
-	if t.ready = false; limits == (setting.Timeouts{}) && t.armed.Cause == nil && s.Tx.Deadline().Cause == nil {
+	if t.ready, t.begun = false, t.begun || c.opensTransaction(); !t.begun && !s.Tx.Explicit() {
+		return nil
+	}
+	if limits == (setting.Timeouts{}) && t.armed.Cause == nil && s.Tx.Deadline().Cause == nil {
 		return nil
 	}
 	if c.endsTransaction() {
@@ -126,7 +130,7 @@ func (s *session) timeCommand(c *command) error {
 	}
 	if !t.running && !c.endsTransaction() && limits.Statement > 0 {
 		if t.statement.Cause == nil {
-			t.statement = txn.Deadline{At: time.Now(), Cause: errStatementTimeout}
+			t.statement = txn.Deadline{At: time.Now(), Cause: pgmsg.ErrStatementTimeout}
 		}
 		t.statement.At, t.running = t.statement.At.Add(limits.Statement), true
 	}
@@ -147,7 +151,7 @@ func (s *session) UntimeStatement() {
 	if s.Interrupt.Ctx.Err() == nil {
 		return
 	}
-	if cause := context.Cause(s.Interrupt.Ctx); errors.Is(cause, errStatementTimeout) || errors.Is(cause, errTransactionTimeout) {
+	if cause := context.Cause(s.Interrupt.Ctx); errors.Is(cause, pgmsg.ErrStatementTimeout) || errors.Is(cause, errTransactionTimeout) {
 		s.Interrupt.ForgetCancel()
 	}
 }

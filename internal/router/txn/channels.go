@@ -1,7 +1,10 @@
 package txn
 
 import (
+	"context"
+
 	"zoneproof/internal/router/listen"
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
 
@@ -17,7 +20,13 @@ func (co *Coordinator) prepareChannels() error {
 	if err := co.flush(wire.Stay); err != nil {
 		return err
 	}
-	err := co.Channels.Prepare(co.Interrupt.Ctx, co.Tx.channels)
+	ctx := co.Interrupt.Ctx
+	if limit := co.Settings().Timeouts.Statement; limit > 0 { // a commit is not timed, but this wait is the statement's
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, limit, pgmsg.ErrStatementTimeout)
+		defer cancel()
+	}
+	err := co.Channels.Prepare(ctx, co.Tx.channels)
 	co.Tx.ending = err != nil
 	return err
 }
