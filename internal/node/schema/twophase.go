@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -166,23 +167,29 @@ func ListPrepared(ctx context.Context, conn *pgconn.PgConn) (gids []string, err 
 
 // ListPreparedBlockers has, for each backend that waits for a prepared transaction, the
 // GIDs of those that hold the lock. It doesn't ask which of them hold it in a harmless mode.
+//
+// Waiters are matched with holders here. PostgreSQL can't estimate pg_locks, and would join it with itself in nested loops.
 func ListPreparedBlockers(ctx context.Context, conn *pgconn.PgConn) (map[int][]string, error) {
 	rows, err := query(ctx, conn, `
-		WITH locks AS MATERIALIZED (
-			SELECT *, ROW(locktype, database, relation, page, tuple, virtualxid, transactionid, classid, objid, objsubid)::text AS target
-			FROM pg_catalog.pg_locks)
-		SELECT DISTINCT wanted.pid, part.gid
-		FROM locks wanted JOIN locks held USING (target)
-			JOIN locks own ON own.virtualtransaction = held.virtualtransaction
-			JOIN pg_catalog.pg_prepared_xacts part ON part.transaction = own.transactionid
-		WHERE NOT wanted.granted AND held.pid IS NULL AND own.pid IS NULL AND 0 = ANY (pg_catalog.pg_blocking_pids(wanted.pid))`)
+		SELECT pid, ROW(locktype, l.database, relation, page, tuple, virtualxid, transactionid, classid, objid, objsubid)::text,
+			pg_catalog.max(part.gid) OVER (PARTITION BY virtualtransaction)
+		FROM pg_catalog.pg_locks l LEFT JOIN pg_catalog.pg_prepared_xacts part ON part.transaction = transactionid AND pid IS NULL
+		WHERE CASE WHEN granted THEN pid IS NULL ELSE 0 = ANY (pg_catalog.pg_blocking_pids(pid)) END`)
 	if err != nil {
 		return nil, fmt.Errorf("list the waits for prepared transactions: %w", err)
 	}
-	blockers := map[int][]string{}
+	wanted, holders := map[int]string{}, map[string][]string{}
 	for _, row := range rows {
-		pid, _ := strconv.Atoi(string(row[0])) // PostgreSQL printed it
-		blockers[pid] = append(blockers[pid], string(row[1]))
+		if target, gid := string(row[1]), string(row[2]); len(row[0]) > 0 {
+			pid, _ := strconv.Atoi(string(row[0])) // PostgreSQL printed it
+			wanted[pid] = target
+		} else if gid != "" && !slices.Contains(holders[target], gid) {
+			holders[target] = append(holders[target], gid)
+		}
+	}
+	blockers := map[int][]string{}
+	for pid, target := range wanted {
+		blockers[pid] = holders[target]
 	}
 	return blockers, nil
 }

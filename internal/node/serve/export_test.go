@@ -1,6 +1,12 @@
 package serve
 
-import "time"
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
 
 // HasJudged reports whether the node has read a version of the catalog. Until then it takes its slowest paths.
 func (s *Server) HasJudged(catalog uint64) bool {
@@ -32,4 +38,23 @@ func (s *Server) AwaitPlacesFor(patience time.Duration) {
 func (s *Server) OccupyExamining() (release func()) {
 	s.examining <- struct{}{}
 	return func() { <-s.examining }
+}
+
+// CrowdOwnConnections gives the node more of its usual work than it has connections, all of which lasts until release is called.
+func (s *Server) CrowdOwnConnections() (release func()) {
+	now, _ := s.config.Seat.Current()
+	over := make(chan struct{})
+	var crowd sync.WaitGroup
+	for range 3 * OwnBackends {
+		crowd.Go(func() {
+			_, _ = withOwn(s.own, now, func(context.Context, *pgconn.PgConn) (struct{}, error) { return <-over, nil })
+		})
+	}
+	for len(s.own.places) < OwnBackends-1 {
+		time.Sleep(time.Millisecond)
+	}
+	return func() {
+		close(over)
+		crowd.Wait()
+	}
 }

@@ -25,8 +25,10 @@ const (
 // competes for them.
 type ownPool struct {
 	postgres Postgres
-	places   chan struct{}
-	timeout  time.Duration
+	// There is one of places for each connection. Usual work must first get one of usual, which has one fewer.
+	// So however much of it there is, little stands before the work that ends commits, and none takes the last connection.
+	places, usual ownPlaces
+	timeout       time.Duration
 
 	mu   sync.Mutex
 	idle []ownConn // the longest idle first
@@ -41,22 +43,34 @@ type ownConn struct {
 }
 
 func newOwnPool(postgres Postgres) *ownPool {
-	return &ownPool{postgres: postgres, places: make(chan struct{}, OwnBackends), timeout: ownTimeout, overruns: map[uintptr]int{}}
+	return &ownPool{
+		postgres: postgres, places: make(ownPlaces, OwnBackends), usual: make(ownPlaces, OwnBackends-1),
+		timeout: ownTimeout, overruns: map[uintptr]int{},
+	}
 }
 
 // withOwn runs work on one of the node's connections to the duty's PostgreSQL. Much of that grows with the
 // schema or the data, so work that runs out of time gets twice as much at its next try. Its wait for a connection
 // has a limit of its own. If that counted, a long queue would cut short all that it let in, and each time lose the connection.
-func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
+func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (T, error) {
+	return withOwnThrough(o, o, d, work)
+}
+
+// withOwnFirst is withOwn for work that locks are waiting for. It passes the usual work's queue.
+func withOwnFirst[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (T, error) {
+	return withOwnThrough(o.places, o, d, work)
+}
+
+func withOwnThrough[T any](way entrance, o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
 	if d.Postgres == nil {
 		return result, duty.ErrEnded
 	}
 	waiting, stop := context.WithTimeout(d.Postgres, o.timeout)
 	defer stop()
-	if err := o.enter(waiting); err != nil {
+	if err := way.enter(waiting); err != nil {
 		return result, err
 	}
-	defer o.leave()
+	defer way.leave()
 	kind, began := reflect.ValueOf(work).Pointer(), time.Now()
 	o.mu.Lock()
 	overruns := o.overruns[kind]
@@ -83,17 +97,42 @@ func withOwnUntil[T any](ctx context.Context, o *ownPool, d *duty.Duty, work fun
 	return runOwn(ctx, o, d, work)
 }
 
-// enter waits for a place, in the order of arrival.
-func (o *ownPool) enter(ctx context.Context) error {
+// entrance is a way to a place.
+type entrance interface {
+	enter(context.Context) error
+	leave()
+}
+
+// ownPlaces are given in the order of arrival.
+type ownPlaces chan struct{}
+
+func (p ownPlaces) enter(ctx context.Context) error {
 	select {
-	case o.places <- struct{}{}:
+	case p <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (o *ownPool) leave() { <-o.places }
+func (p ownPlaces) leave() { <-p }
+
+// enter waits for a place for usual work.
+func (o *ownPool) enter(ctx context.Context) error {
+	if err := o.usual.enter(ctx); err != nil {
+		return err
+	}
+	err := o.places.enter(ctx)
+	if err != nil {
+		o.usual.leave()
+	}
+	return err
+}
+
+func (o *ownPool) leave() {
+	o.places.leave()
+	o.usual.leave()
+}
 
 // runOwn needs a place.
 func runOwn[T any](ctx context.Context, o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {

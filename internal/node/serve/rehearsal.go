@@ -172,11 +172,12 @@ func (r *rehearsals) rehearse(b *backend.Conn, statements []warmth.Statement, ke
 
 // rehearse has so many of a node's own connections try what the first requests after a failover wait for. It holds each while it takes the next.
 // A primary needs that too, since the sessions of a lost router ask every shard for their levels.
+// It takes as many as usual work may have, so it must not wait among that.
 func (o *ownPool) rehearse(d *duty.Duty, connections int, key *schema.Key, sequence string) error {
 	if connections == 0 || d.Replica == nil && sequence == "" {
 		return nil
 	}
-	_, err := withOwn(o, d, func(ctx context.Context, conn *pgconn.PgConn) (_ struct{}, err error) {
+	_, err := withOwnFirst(o, d, func(ctx context.Context, conn *pgconn.PgConn) (_ struct{}, err error) {
 		try := func(mark string, work func()) { // PostgreSQL refuses a write only once it has planned it
 			if err == nil && conn.CustomData()[mark] == nil {
 				conn.CustomData()[mark] = true

@@ -63,7 +63,7 @@ func (s searched) Ask(list func(context.Context, *pgconn.PgConn) ([]string, erro
 }
 
 func (f *finisher) decide(ctx context.Context, d *duty.Duty, decision wire.Decision) (answer wire.Answer, err error) {
-	answer, err = withOwn(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Answer, error) {
+	answer, err = withOwnFirst(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Answer, error) {
 		commit, ended, err := schema.Decide(ctx, conn, decision)
 		if commit {
 			return wire.Answer{Fate: wire.Applied}, err
@@ -86,7 +86,7 @@ func (f *finisher) finish(ctx context.Context, d *duty.Duty, decision wire.Decis
 		return 0, err
 	}
 	before := f.server.version.Load()
-	version, err := withOwn(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (version uint64, err error) {
+	version, err := withOwnFirst(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (version uint64, err error) {
 		err = order.Finish(decision.GID, func(finished func()) (err error) {
 			if err := schema.Finish(ctx, conn, decision); err != nil {
 				return err
@@ -113,7 +113,7 @@ func (f *finisher) finish(ctx context.Context, d *duty.Duty, decision wire.Decis
 }
 
 func (f *finisher) forget(ctx context.Context, d *duty.Duty, gid string) (wal.LSN, error) {
-	_, err := withOwn(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
+	_, err := withOwnFirst(f.server.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
 		return struct{}{}, schema.Forget(ctx, conn, gid)
 	})
 	if err != nil {

@@ -5,24 +5,27 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/transfer"
 	"zoneproof/internal/wire"
 )
 
-// lockWaits tells who waits for whose locks. All the calls that arrive during one reading of those share the next.
-type lockWaits struct {
-	server *Server
+// A listing of blocks is followed by a rest of listingRest times its length, up to longestListingRest.
+// A crowd's searches would otherwise keep a core busy.
+const listingRest, longestListingRest = 4, 100 * time.Millisecond
 
-	mu       sync.Mutex
-	read     time.Time
-	blockers map[int][]int
+// lockWaits tells who waits for whose locks.
+type lockWaits struct {
+	server   *Server
+	listings chans.Rounds[struct{}, []wire.Block]
+	// rested is when the next may begin. It belongs to the one that is under way.
+	rested time.Time
 }
 
 // noteWaiting marks a stream as a part of a transaction that is waiting, here or elsewhere.
@@ -39,9 +42,20 @@ func (p *peer) noteWaiting(waits *wire.Waiting) {
 	}
 }
 
-// blocks lists the waits between named streams. It needs no gate: all that can follow
-// from it is a rollback.
-func (w *lockWaits) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
+// blocks lists the waits between named streams. All the calls that arrive during one listing share the
+// next. It needs no gate: all that can follow from it is a rollback.
+func (w *lockWaits) blocks(ctx context.Context) ([]wire.Block, error) {
+	return w.listings.Ask(ctx, struct{}{}, func(context.Context) ([]wire.Block, error) {
+		time.Sleep(time.Until(w.rested))
+		began := time.Now()
+		now, _ := w.server.config.Seat.Current()
+		blocks, err := w.listBlocks(now)
+		w.rested = time.Now().Add(min(listingRest*time.Since(began), longestListingRest))
+		return blocks, err
+	})
+}
+
+func (w *lockWaits) listBlocks(d *duty.Duty) (blocks []wire.Block, err error) {
 	blockers, err := w.readBlockers(d)
 	if err != nil {
 		return nil, err
@@ -99,18 +113,7 @@ func (w *lockWaits) namedBackends() map[int]wire.Waiter {
 }
 
 func (w *lockWaits) readBlockers(d *duty.Duty) (map[int][]int, error) {
-	asked := time.Now()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.read.Before(asked) {
-		began := time.Now()
-		blockers, err := withOwn(w.server.own, d, listWaits)
-		if err != nil {
-			return nil, err
-		}
-		w.read, w.blockers = began, blockers
-	}
-	return w.blockers, nil
+	return withOwn(w.server.own, d, listWaits)
 }
 
 // listWaits has the backends that block each one that waits for a lock. No client must end for a move, which itself gives way.

@@ -21,6 +21,12 @@ import (
 // that awaits its advisory lock, and lets go every 2 s so that a concurrent index can be built.
 const selfPatience = 5 * time.Second
 
+// searchPatience bounds one search. At each shard it may have to wait out another's question.
+const searchPatience = 2 * time.Second
+
+// blocks has those for whom each name waits on one shard, by their names. Searches share it, so it never changes.
+type blocks map[uint64][]wire.Waiter
+
 // blockedOn is one wait of a cycle.
 type blockedOn struct {
 	shard       int
@@ -33,7 +39,7 @@ type search struct {
 	fleet *Fleet
 	self  wire.Waiter
 	// known has the waits of each shard that has been asked.
-	known map[int][]wire.Block
+	known map[int]blocks
 	seen  map[uint64]bool
 }
 
@@ -65,8 +71,8 @@ func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval tim
 
 // findCycle leaves a cycle within one shard to its PostgreSQL, if that can see it.
 func (f *Fleet) findCycle(ctx context.Context, parts []*Stream, name uint64, patience time.Duration) []blockedOn {
-	s := &search{fleet: f, self: announce(ctx, parts, name, patience), known: map[int][]wire.Block{}, seen: map[uint64]bool{}}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	s := &search{fleet: f, self: announce(ctx, parts, name, patience), known: map[int]blocks{}, seen: map[uint64]bool{}}
+	ctx, cancel := context.WithTimeout(ctx, searchPatience)
 	defer cancel()
 	cycle := s.follow(ctx, s.self)
 	if !slices.ContainsFunc(cycle, func(b blockedOn) bool { return b.shard != cycle[0].shard || b.doubled }) {
@@ -109,14 +115,13 @@ func announce(ctx context.Context, parts []*Stream, name uint64, patience time.D
 func (s *search) follow(ctx context.Context, from wire.Waiter) []blockedOn {
 	s.seen[from.Name] = true
 	for _, shard := range from.Shards {
-		for _, block := range s.blocksOn(ctx, shard) {
-			step := blockedOn{shard, block.Blocked, block.By.Name, block.By.Doubled}
+		for _, by := range s.blocksOn(ctx, shard)[from.Name] {
+			step := blockedOn{shard, from.Name, by.Name, by.Doubled}
 			switch {
-			case step.blocked != from.Name:
 			case step.by == s.self.Name:
 				return []blockedOn{step}
 			case step.by < s.self.Name && !s.seen[step.by]:
-				if path := s.follow(ctx, block.By); path != nil {
+				if path := s.follow(ctx, by); path != nil {
 					return append(path, step)
 				}
 			}
@@ -125,11 +130,21 @@ func (s *search) follow(ctx context.Context, from wire.Waiter) []blockedOn {
 	return nil
 }
 
-func (s *search) blocksOn(ctx context.Context, shard int) []wire.Block {
+func (s *search) blocksOn(ctx context.Context, shard int) blocks {
 	if _, asked := s.known[shard]; !asked && shard < len(s.fleet.listed()) {
-		answer, _ := s.fleet.shard(shard).askPrimary(ctx, wire.Call{Blocks: &wire.GetBlocks{}}) // with no answer, no waits
-		slices.SortFunc(answer.Blocks, func(a, b wire.Block) int { return cmp.Compare(a.By.Name, b.By.Name) })
-		s.known[shard] = answer.Blocks
+		on := s.fleet.shard(shard)
+		s.known[shard], _ = on.listings.Ask(ctx, struct{}{}, on.listBlocks) // with no answer, no waits
 	}
 	return s.known[shard]
+}
+
+// listBlocks has an answer that grows with the square of a row's waiters, each of which searches.
+func (s *shard) listBlocks(ctx context.Context) (blocks, error) {
+	answer, err := s.askPrimary(ctx, wire.Call{Blocks: &wire.GetBlocks{}})
+	slices.SortFunc(answer.Blocks, func(a, b wire.Block) int { return cmp.Compare(a.By.Name, b.By.Name) })
+	found := blocks{}
+	for _, block := range answer.Blocks {
+		found[block.Blocked] = append(found[block.Blocked], block.By)
+	}
+	return found, err
 }
