@@ -58,6 +58,10 @@ func TestOpenBugsOfReplacedRouters(t *testing.T) {
 	}, controltest.Patience, tick, "the old router takes no clients")
 
 	t.Run("a retired router's client", func(t *testing.T) {
+		// The router that lists it may not have the new topology yet.
+		for deadline := time.Now().Add(controltest.Patience); isListed(t) && time.Now().Before(deadline); {
+			time.Sleep(tick)
+		}
 		require.NoError(t, kept.Ping(ctx))
 		knownbug.Expect(t, "retired-routers-clients-are-unseen", terse.Choose(isListed(t), nil, errors.New("it is not listed")), "not listed")
 	})
