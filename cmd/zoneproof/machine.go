@@ -98,10 +98,29 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 			err = t.Write(filepath.Join(cmd.Flag("config").Value.String(), topology.File))
 		}
 		if err == nil {
+			err = renewClusterFolder(cmd, t)
+		}
+		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", provision.MachineName(m.host), m.dir)
 		}
 		return err
 	})
+}
+
+// renewClusterFolder keeps up the topology from which doors get their first routers, if --config is still in the folder that init wrote.
+func renewClusterFolder(cmd *cobra.Command, t *topology.Topology) error {
+	path := filepath.Join(cmd.Flag("config").Value.String(), "..", topology.File)
+	held, err := topology.Read(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && held.Cluster != t.Cluster {
+		return nil
+	}
+	if err == nil {
+		err = t.Write(path)
+	}
+	if err != nil {
+		return fmt.Errorf("the change is made, but new doors will not know of it: %w", err)
+	}
+	return nil
 }
 
 // newMachine is what "machine add" was told.
@@ -269,7 +288,8 @@ Its router stops too, once its zone has another. The command returns at once, an
 		if err := guardRoom(status, changed); err != nil {
 			return err
 		}
-		if _, err = client.Change(cmd.Context(), api.RetireMachineCommand, name); err != nil {
+		t, err := client.Change(cmd.Context(), api.RetireMachineCommand, name)
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is retiring\n", name)
@@ -279,6 +299,6 @@ Its router stops too, once its zone has another. The command returns at once, an
 		}) {
 			fmt.Fprintln(cmd.OutOrStdout(), "It still has its zone's control plane and etcd: give those to another with zoneproof machine add --control.")
 		}
-		return nil
+		return renewClusterFolder(cmd, t)
 	})
 }

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/decide"
+	"zoneproof/internal/host"
 	"zoneproof/internal/topology"
 )
 
@@ -85,16 +88,46 @@ func addRouter(ctx context.Context, l *Leader, added topology.Router) (any, erro
 	})
 }
 
+// successorPatience lets a router that has just been started become ready.
+const successorPatience = 4 * time.Second
+
+var errNoSuccessor = errors.New("start the host of its successor first, or see what zoneproof host status says of that")
+
 func retireMachine(ctx context.Context, l *Leader, name string) (any, error) {
+	for began := time.Now(); ; {
+		t, err := retireUnlessLastRouter(ctx, l, name)
+		if !errors.Is(err, errNoSuccessor) || time.Since(began) > successorPatience || !chans.Sleep(ctx, surveyInterval) {
+			return t, err
+		}
+	}
+}
+
+// withReadyRouters has only those hosts answer that say of a router in service that it is ready.
+func withReadyRouters(ctx context.Context, l *Leader, seen *survey) decide.World {
+	routers, ready := seen.Topology.RoutersInService(), map[string]bool{}
+	statuses := host.AskAll(ctx, l.Process.Endpoint, slices.DeleteFunc(slices.Clone(seen.Topology.Machines), func(m topology.Machine) bool {
+		return !seen.Hosts[m.Name] || !slices.ContainsFunc(routers, func(r topology.Process) bool { return r.Machine == m.Name })
+	}))
+	for _, router := range routers {
+		if status := statuses[router.Machine]; status != nil {
+			process := status.Process(router.Name)
+			ready[router.Machine] = ready[router.Machine] || process != nil && process.Ready
+		}
+	}
+	return decide.World{Hosts: ready}
+}
+
+func retireUnlessLastRouter(ctx context.Context, l *Leader, name string) (any, error) {
 	seen := l.survey(ctx)
+	serving := withReadyRouters(ctx, l, seen)
 	return l.Publish(ctx, func(next *topology.Topology) error {
 		m, err := machineNamed(next, name)
 		if err != nil {
 			return err
 		}
-		had := seen.ZonesWithRouters(next)
-		if m.Retiring = true; seen.ZonesWithRouters(next) < had {
-			return fmt.Errorf("no other router of zone %s answers: start the host of its successor first", next.Zones[m.Zone])
+		had := serving.ZonesWithRouters(next)
+		if m.Retiring = true; serving.ZonesWithRouters(next) < had {
+			return fmt.Errorf("no other router of zone %s answers: %w", next.Zones[m.Zone], errNoSuccessor)
 		}
 		return l.noteRetirement(ctx, name, !seen.Answers(name))
 	})

@@ -92,7 +92,7 @@ func (p *Plane) Status() *api.Status {
 	last := p.latest.Load()
 	status := &api.Status{
 		Instance: p.Process.Identity.Name(), Metadata: *p.trouble.Load(), Topology: p.fleet.Topology(),
-		Cluster: last.cluster, Surveyed: last.Now, Silent: last.silence, Answering: last.Hosts, Failovers: p.history.recent(),
+		Cluster: last.cluster, Surveyed: last.Now, Silent: last.wholeSilence, Answering: last.Hosts, Failovers: p.history.recent(),
 	}
 	if l := p.leader.Load(); l != nil {
 		status.Active, status.Holds, status.Spreading = true, l.holds.list(), l.spreading.Load()

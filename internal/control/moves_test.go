@@ -70,6 +70,9 @@ func TestALostZoneStartsNoCopyAndAStandbyTakesOver(t *testing.T) {
 	machines := []string{s.Machine(zone, controltest.NodeMachine), s.Machine(zone, controltest.SpareMachine), s.Machine(zone, controltest.RouterMachine)}
 	s.Lose(machines...)
 	s.Await("another is", func(status *api.Status) bool { return status.Instance != before.Instance })
+	s.Await("it names the lost zone's machines", func(status *api.Status) bool {
+		return !slices.ContainsFunc(machines, func(machine string) bool { return status.Silent[machine].IsZero() })
+	})
 
 	t.Log("the spare is first to return")
 	s.Start(topology.HostName(machines[1]))

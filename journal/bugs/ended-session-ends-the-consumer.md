@@ -1,4 +1,4 @@
-# `zoneproof changes` exits when its session is ended (open)
+# `zoneproof changes` exits when its session is ended
 
 **Found by** an independent tester of the change stream.
 
@@ -6,6 +6,6 @@
 
 **Cause.** It is told 08007 or 57P05, and `final` takes both for lasting. A stopping door closes a session quietly only if that is at rest at a tick, which a consumer hardly ever is. A client that writes back to back can get 08007 in the same way.
 
-**Not fixed.** The cures are to take class 08 and 57P0x for passing, to connect with no timeouts, and to have a stopping door close a session as soon as an answer leaves it at rest.
+**Fix.** Both codes now count as passing. 57P01 still ends the command, since an operator who ends its session means that. A stopping door can still give a client that never rests 08007, as the manual says.
 
-**Test.** `TestAConsumerOutlastsTheEndOfItsSession` is expected to fail. It checks only how those two codes are judged.
+**Test.** `TestAConsumerOutlastsTheEndOfItsSession` checks how the codes are judged. The tester's two scripts were run again on the real programs.

@@ -1,4 +1,4 @@
-# A new door gets the routers of the cluster's first day (open)
+# A new door gets the routers of the cluster's first day
 
 **Found by** an independent tester of the operator's tools, in release 0.4.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Both read the `topology.json` that `init` wrote, and nothing renews that file.
 
-**Not fixed.** A cure is to have `machine add` and `machine retire` renew it, or to ask the control plane.
+**Fix.** `machine add` and `machine retire` renew that file, if it lies above their `--config` and is of the same cluster. Asking the control plane would have made `door init` need it. A folder that 0.4.0 left stale is mended by the next such command, or by a host's copy.
 
-**Test.** `TestOpenBugsOfReplacedRouters`, in its part "a new door's routers", is expected to fail.
+**Test.** `TestRoutersAreReplaced`, in its part "a new door's routers".

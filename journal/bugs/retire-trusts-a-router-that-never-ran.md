@@ -1,4 +1,4 @@
-# `machine retire` trusts a router that never ran (open)
+# `machine retire` trusts a router that never ran
 
 **Found by** an independent tester of the operator's tools, in release 0.4.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `World.ZonesWithRouters` counts a router if its machine's host answers.
 
-**Not fixed.** A cure is to count only those that their hosts report ready, and to have `control status` name the others.
+**Fix.** It asks the hosts, and counts only routers that they report ready. It waits 4 s for one that is starting. `control status` still doesn't name a router that can't start: `host status` does.
 
-**Test.** `TestOpenBugsOfReplacedRouters`, in its part "a successor that cannot start", is expected to fail.
+**Test.** `TestRoutersAreReplaced`, in its part "a successor that cannot start".

@@ -8,4 +8,4 @@
 
 **Not fixed.** A cure is to have it keep its port, and refuse only new clients.
 
-**Test.** `TestOpenBugsOfReplacedRouters`, in its part "a retired router's client", is expected to fail. It tries only the listing.
+**Test.** `TestRoutersAreReplaced`, in its part "a retired router's client", is expected to fail. It tries only the listing.

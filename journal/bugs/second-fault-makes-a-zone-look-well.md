@@ -1,4 +1,4 @@
-# A second lost machine makes its zone look well (open)
+# A second lost machine makes its zone look well
 
 **Found by** an independent tester of the operator's tools, in release 0.4.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Silence.After` forgets the machines of a zone in which most are silent, so that no seat moves. `Status.Margin` takes that map for the machines that are lost.
 
-**Not fixed.** A cure is to judge by `Status.Answering`, and to say that the zone counts as down.
+**Fix.** The status has a silence of its own, which leaves no zone out. Seats still move only by the other.
 
-**Test.** `TestASecondLostMachineLeavesNoMoreRoom` is expected to fail.
+**Test.** `TestASecondLostMachineLeavesNoMoreRoom`, and `TestALostZoneStartsNoCopyAndAStandbyTakesOver` on a real cluster.

@@ -179,7 +179,7 @@ func Code(err error) string {
 // final reports whether every router would give the error again.
 func final(err error) bool {
 	switch Code(err) {
-	case "", calls.CodeRetry, "53300", "57014", "57P03":
+	case "", calls.CodeRetry, "08007", "53300", "57014", "57P03", "57P05":
 		return errors.Is(err, ErrNotRouter) || errors.Is(err, errMixed)
 	}
 	return true

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,8 +8,6 @@ import (
 
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/decide"
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -18,11 +15,10 @@ func TestASecondLostMachineLeavesNoMoreRoom(t *testing.T) {
 	layout := &topology.Topology{Shards: make([]topology.Shard, 1), Machines: []topology.Machine{{Name: "full", Seats: 1}, {Name: "spare", Seats: 1}, {Name: "router"}}}
 	layout.Shards[0].Seats[0].Machine = "full"
 	margin := func(hosts map[string]bool) int {
-		status := api.Status{Silent: decide.Silence{}.After(decide.World{Now: time.Unix(1, 0), Topology: layout, Hosts: hosts})}
+		status := api.Status{Silent: decide.Silence{}.WholeAfter(decide.World{Now: time.Unix(1, 0), Topology: layout, Hosts: hosts})}
 		return status.Margin(layout, 0)
 	}
 	require.Zero(t, margin(map[string]bool{"full": true, "spare": true, "router": true}))
 	require.Negative(t, margin(map[string]bool{"full": true, "router": true}))
-	safe := margin(map[string]bool{"full": true}) >= 0
-	knownbug.Expect(t, "second-fault-makes-a-zone-look-well", terse.Choose(safe, errors.New("the zone can lose a machine"), nil), "can lose a machine")
+	require.Negative(t, margin(map[string]bool{"full": true}))
 }

@@ -41,7 +41,7 @@ type Status struct {
 	Surveyed time.Time       `json:"surveyed"`
 	// Silent gives, for each machine that has fallen wholly silent, since when.
 	Silent map[string]time.Time `json:"silent,omitempty"`
-	// Answering has the machines whose hosts answered. While a zone is down, its machines are in neither.
+	// Answering has the machines whose hosts answered.
 	Answering map[string]bool `json:"answering,omitempty"`
 	// Holds say what the active instance would do and cannot, and why.
 	Holds []string `json:"holds,omitempty"`

@@ -20,8 +20,7 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// Each part is expected to fail.
-func TestOpenBugsOfReplacedRouters(t *testing.T) {
+func TestRoutersAreReplaced(t *testing.T) {
 	t.Parallel()
 	s := controltest.Start(t, controltest.Options{Shards: 1})
 	ctx := t.Context()
@@ -38,17 +37,11 @@ func TestOpenBugsOfReplacedRouters(t *testing.T) {
 	}
 	require.EventuallyWithT(t, func(t *assert.CollectT) { require.True(t, isListed(t)) }, controltest.Patience, tick)
 
-	// It is refused until the successor's host answers.
-	retire := func(zone topology.Zone) (err error) {
-		for deadline := time.Now().Add(controltest.Patience); time.Now().Before(deadline); time.Sleep(tick) {
-			if _, err = controltest.Operate(s.Binary, filepath.Join(s.Dir, provision.OperatorDir), "machine", "retire", s.Machine(zone, controltest.RouterMachine)); err == nil {
-				break
-			}
-		}
-		return err
-	}
 	added := addMachine(s, 0, 9, 0, "--router")
-	require.NoError(t, retire(0))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		_, err := controltest.Operate(s.Binary, filepath.Join(s.Dir, provision.OperatorDir), "machine", "retire", s.Machine(0, controltest.RouterMachine))
+		require.NoError(t, err)
+	}, controltest.Patience, tick, "it is refused until the successor is ready")
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		conn, err := pgx.Connect(ctx, s.URLs[0])
 		if err == nil {
@@ -70,7 +63,8 @@ func TestOpenBugsOfReplacedRouters(t *testing.T) {
 		s.Run("door", "init", "--dir", s.Dir, "--out", folder)
 		written, err := topology.Read(filepath.Join(folder, topology.File))
 		require.NoError(t, err)
-		knownbug.Expect(t, "new-door-gets-only-retired-routers", terse.Choose(written.Machine(added) == nil, errors.New("it lacks the new router"), nil), "lacks the new router")
+		require.NotNil(t, written.Machine(added))
+		require.True(t, written.Retired(0))
 	})
 	t.Run("a successor that cannot start", func(t *testing.T) {
 		stuck := listMachine(s, 1, 9, 0, "--router")
@@ -79,7 +73,7 @@ func TestOpenBugsOfReplacedRouters(t *testing.T) {
 		require.NoError(t, err)
 		defer func() { _ = port.Close() }()
 		s.Start(topology.HostName(stuck))
-		refusal := retire(1)
-		knownbug.Expect(t, "retire-trusts-a-router-that-never-ran", terse.Choose(refusal == nil, errors.New("the only router that serves was retired"), nil), "was retired")
+		s.Await("its host answers", func(status *api.Status) bool { return status.Answering[stuck] })
+		require.Contains(t, s.Refused("machine", "retire", s.Machine(1, controltest.RouterMachine)), "no other router of zone b answers")
 	})
 }
