@@ -10,13 +10,13 @@ import (
 
 func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 	fit := threadFit{most: 4, threads: 1}
-	require.Equal(t, 1, fit.next(0.8))
-	require.Equal(t, 2, fit.next(0.9))
-	require.Equal(t, 4, fit.next(3.9))
+	require.Equal(t, 1, fit.next(0.8, false))
+	require.Equal(t, 2, fit.next(0.9, false))
+	require.Equal(t, 4, fit.next(3.9, false))
 	for range calmSamples - 1 {
-		require.Equal(t, 4, fit.next(0))
+		require.Equal(t, 4, fit.next(0, false))
 	}
-	require.Equal(t, 1, fit.next(0))
+	require.Equal(t, 1, fit.next(0, false))
 }
 
 func TestAProcessThatKeepsWaitingForItsDiskGetsThreadsForThat(t *testing.T) {
@@ -42,8 +42,8 @@ func TestAThiefCountsAsAHypervisorWould(t *testing.T) {
 
 func TestAThreadIsFullWithWhatIsStolenFromIt(t *testing.T) {
 	fit := threadFit{most: 4, threads: 1}
-	require.Equal(t, 1, fit.next(Usage{Busy: 2}.withStolen(0.7)))
-	require.Equal(t, 2, fit.next(Usage{Busy: 2, Stolen: 0.6}.withStolen(0.7)))
+	require.Equal(t, 1, fit.next(Usage{Busy: 2}.withStolen(0.7), false))
+	require.Equal(t, 2, fit.next(Usage{Busy: 2, Stolen: 0.6}.withStolen(0.7), false))
 	require.InDelta(t, 0.7, Usage{}.withStolen(0.7), 0.01)
 }
 

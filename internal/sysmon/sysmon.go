@@ -35,6 +35,7 @@ import (
 	"context"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,16 +49,18 @@ import (
 // then keep other goroutines off its thread for twice as long, and a run of shorter ones for 10 ms.
 const Slack = time.Millisecond
 
+// monitorAt is its place among the threads. The runtime starts it before any other.
+const monitorAt = 1
+
 var usualSlack, _ = unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0) // it can't fail
 
 // Calm gives the monitor its Slack. Until ctx ends, it takes that away from the threads that inherit it.
 func Calm(ctx context.Context) {
 	all := threads()
-	if len(all) < 2 {
+	if len(all) <= monitorAt {
 		return
 	}
-	// The runtime starts the monitor before any other thread.
-	signal := unix.Signal(C.handle(C.long(all[1]), C.long(Slack), C.long(usualSlack)))
+	signal := unix.Signal(C.handle(C.long(all[monitorAt]), C.long(Slack), C.long(usualSlack)))
 	created, ticks := pprof.Lookup("threadcreate"), pulse.NewTicker(ctx, time.Second).C
 	for told := 0; ctx.Err() == nil; chans.Await(ctx, ticks) {
 		if count := created.Count(); count != told {
@@ -72,6 +75,15 @@ func Calm(ctx context.Context) {
 // Disinherit comes before a locked thread starts a program, which would keep the thread's slack for good.
 func Disinherit() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0) // it can't fail
+}
+
+// OtherThreads lists this process's, but for the monitor.
+func OtherThreads() []int {
+	all := threads()
+	if len(all) <= monitorAt {
+		return all
+	}
+	return slices.Delete(all, monitorAt, monitorAt+1)
 }
 
 // threads lists this process's, the oldest first. Without /proc there are none.
