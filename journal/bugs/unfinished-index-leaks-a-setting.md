@@ -10,6 +10,7 @@
 
 **Cost.** In such a database, writes take the slower commit during any concurrent build with an expression, a condition or another method than B-tree. A finished index on a user's function had that effect already.
 
-**Still open,** from reading, and not staged. A write that was judged just before the build began, and whose backend is then held up until the index takes rows, gets no reset.
+**A second fix.** A write that was judged just before the build began, and was then held up until the index took rows, still got no reset, nor a search for a tangled delete.
+A build now first outlasts the tame writes that are running, as it does the commits that may run code. PostgreSQL would wait for their snapshots anyway. Each write pays an atomic store or two.
 
-**Test.** `TestAnUnfinishedIndexLeavesNothingForTheNextClient`.
+**Tests.** `TestAnUnfinishedIndexLeavesNothingForTheNextClient` and `TestABuildOutlastsTheWritesThatWereTakenForTame`.

@@ -37,8 +37,10 @@ A suspect also waits for a local flush, and for a reading of the shard's WAL sin
 **A gap in the fix.** An independent tester of access put the delete in a domain's check, and dropped that before the commit. The catalog then showed no code, and the primary crashed.
 An index now counts if it casts to a domain or calls hstore's `populate_record`, whatever checks there are (`TestADroppedCheckHidesNoTangle`). Where users have any function, such an index also makes all writes [untame](unfinished-index-leaks-a-setting.md).
 
-**Still open.** The check is skipped while the primary has no logical slot, since only that keeps the transaction's WAL, and until the shard has this release's SQL. A seat that is decoding could then crash once,
-before it passes over that commit. This is from reading, and has not been staged.
+**Another gap.** The check was skipped while the primary had no logical slot, though a replica may be decoding then. A slot that was still being made also hid a transaction's earlier WAL.
+The node now reads from the transaction's start unless a finished slot says that it need not (`TestAPrimaryWithNoSlotRefusesATangle`). With no slot, a suspect whose WAL has been recycled gets 40001.
+
+Until a shard has this release's SQL, it behaves as 0.4.0 does.
 
 The true cure is one check for null in PostgreSQL. These ways around it were weighed, and none was built:
 

@@ -39,9 +39,10 @@ func ParseSuspect(value string) (xid uint32, defers bool) {
 // Stretch is the WAL between two records' bounds.
 type Stretch struct{ From, To wal.LSN }
 
-// FlushUndecoded flushes the WAL, and returns the stretch that the change stream may still decode. That is empty if there is no stream.
+// FlushUndecoded flushes the WAL, and returns a stretch that has all the records of open transactions. It begins
+// at zero unless a slot says otherwise, as one that is still being made cannot: another seat may be decoding from before that.
 func FlushUndecoded(ctx context.Context, conn *pgconn.PgConn) (undecoded Stretch, err error) {
-	row, err := queryRow(ctx, conn, `SELECT coalesce((SELECT min(restart_lsn) FROM pg_replication_slots WHERE slot_type = 'logical'), flushed) - '0/0', flushed - '0/0'
+	row, err := queryRow(ctx, conn, `SELECT coalesce((SELECT min(restart_lsn) FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL), '0/0') - '0/0', flushed - '0/0'
 		FROM pg_logical_emit_message(false, 'zoneproof.barrier', '', true) AS flushed`)
 	if err == nil {
 		_, err = fmt.Sscan(string(row[0])+" "+string(row[1]), &undecoded.From, &undecoded.To)

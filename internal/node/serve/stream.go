@@ -58,8 +58,8 @@ type stream struct {
 	tenureAtStart owners.Tenure
 	// walAtStart is a position before all that it writes.
 	walAtStart wal.LSN
-	// endsWithCode says that it is about to end, and may run deferred triggers. Any goroutine may read it.
-	endsWithCode atomic.Bool
+	// trustsIndexes says that it may yet write on the belief that no unknown index runs code. Any goroutine may read it.
+	trustsIndexes atomic.Bool
 	session
 	commits  commits.Stream
 	claim    *commits.Claim // for a place to be prepared in

@@ -31,18 +31,19 @@ type codeIndexes struct {
 	begun, ended int
 }
 
-// watchBuild comes before a request of maintenance, and done after it. A build first outlasts the
-// commits that have gone unsuspected, since their deferred triggers could still come to use its index.
+// watchBuild comes before a request of maintenance, and done after it. A build first outlasts the writes
+// that were taken for tame, and the commits that have gone unsuspected, since either could still come to use its index.
 func (j *job) watchBuild() (done func()) {
 	if !slices.ContainsFunc(j.Steps, func(step wire.Step) bool { return mayIndexByCode(step.SQL) }) {
 		return func() {}
 	}
 	c := &j.server.catalogs.codeIndexes
 	c.count(&c.begun)
-	earlier := slices.DeleteFunc(j.server.streams(), func(st *stream) bool { return !st.endsWithCode.Load() })
+	earlier := j.server.streams()
 	if err := j.heeding(func(ctx context.Context) error {
 		return pollWhile(ctx, func() bool {
-			return slices.ContainsFunc(earlier, func(st *stream) bool { return st.peer.stream(st.id) != nil })
+			earlier = slices.DeleteFunc(earlier, func(st *stream) bool { return !st.trustsIndexes.Load() || st.peer.stream(st.id) == nil })
+			return len(earlier) > 0
 		})
 	}); err != nil && j.ok() {
 		j.refuse(wire.Aborted, reasonSilent)
@@ -85,13 +86,31 @@ func (c *codeIndexes) poll(s *Server, d *duty.Duty) (err error) {
 	return nil
 }
 
+// judgeTame holds back any build while a tame write runs.
+func (j *job) judgeTame() bool {
+	writes := flagsOf(j.Steps)&wire.Writes != 0 && !j.maintenance
+	j.trustsIndexes.Store(writes) // so either a build sees this, or the judge sees the build
+	tame := j.server.judges.isTame(j.Request)
+	if !tame {
+		j.trustsIndexes.Store(false)
+	}
+	return tame
+}
+
+// outliveJudgment follows a request, since the next is judged afresh.
+func (j *job) outliveJudgment() {
+	if j.End == wire.Stay {
+		j.trustsIndexes.Store(false)
+	}
+}
+
 // mayTangle is for a stream's last request.
 func (j *job) mayTangle() bool {
 	if j.onReplica() || j.maintenance {
 		return false
 	}
 	if j.needsReset {
-		j.endsWithCode.Store(true) // so either a build sees this, or it sees the build
+		j.trustsIndexes.Store(true) // so either a build sees this, or it sees the build
 	}
 	return (j.server.catalogs.codeIndexes.mayExist.Load() || j.needsReset && j.indexing().RunsCode) && j.server.migration.migrated(j.duty)
 }

@@ -87,6 +87,16 @@ func TestADroppedCheckHidesNoTangle(t *testing.T) {
 		"an open transaction may have run the check")
 }
 
+// A replica may be decoding all the same.
+func TestAPrimaryWithNoSlotRefusesATangle(t *testing.T) {
+	n := startTangler(t)
+	n.ddl("CREATE INDEX ON notes (rank(k))")
+	n.awaitJudge()
+	n.value("SELECT pg_drop_replication_slot('undecoded')")
+	n.requireTangleRefused(n.begin().send(wire.Commit, write(upsertNote)))
+	n.must(write("INSERT INTO notes VALUES (2)"))
+}
+
 func savepoint(sql string) []wire.Step { return flagged(wire.NoSnapshot, query(sql)) }
 
 func TestAnUnannouncedIndexCannotTangle(t *testing.T) {
@@ -136,4 +146,21 @@ func TestAnUnfinishedIndexLeavesNothingForTheNextClient(t *testing.T) {
 	n.begin().do(wire.Commit, flagged(wire.Maintenance, query("CREATE INDEX CONCURRENTLY ON notes (litter(k))"))) // no router announces it
 	n.must(write("INSERT INTO notes VALUES (7)"))
 	require.Equal(t, []string{"f"}, n.must(query("SELECT current_setting('app.left', true) IS NOT DISTINCT FROM '7'")).rows)
+}
+
+func TestABuildOutlastsTheWritesThatWereTakenForTame(t *testing.T) {
+	n := startNode(t, 0)
+	n.ddl("CREATE TABLE notes (k int)", "CREATE FUNCTION rank(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'")
+	n.awaitJudge()
+	holder := n.begin(block)
+	holder.do(wire.Stay, increment(1))
+	held := n.begin(block).send(wire.Stay, increment(1), write("INSERT INTO notes VALUES (7)"))
+	n.awaitLockWaiters(1)
+	build := n.begin().send(wire.Commit, flagged(wire.Maintenance, query("CREATE INDEX CONCURRENTLY ranks ON notes (rank(k))")))
+	requireSilence(t, build.inbox)
+	require.Equal(t, "0", n.value("SELECT count(*) FROM pg_class WHERE relname = 'ranks'"), "the insert could use it, and would get no reset")
+	holder.do(wire.Commit)
+	held.expect(wire.Done)
+	held.do(wire.Commit)
+	build.expect(wire.Done)
 }

@@ -32,7 +32,7 @@ DECLARE
     blind boolean := current_setting('transaction_isolation') <> 'read committed' OR pg_stat_get_xact_tuples_deleted('pg_index'::regclass) > 0;
     defers boolean;
 BEGIN
-    IF writer IS NULL OR NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'logical') THEN
+    IF writer IS NULL THEN
         RETURN '';
     END IF;
     written := ARRAY(SELECT relation FROM zoneproof.own_locks WHERE mode = 'RowExclusiveLock');
