@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // Which of the tables that a statement reaches have code, and whether it brings any itself. The cluster's catalogs tell.
@@ -58,8 +59,9 @@ var tablesCodeSQL = activeSQL + `,
 		SELECT c.oid, depth, first FROM (VALUES %s) AS named (space, name, depth, first)
 		JOIN pg_catalog.pg_class c ON relname = name::name JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		WHERE nspname = space::name OR space = '' AND pg_catalog.pg_table_is_visible(c.oid)
-		UNION SELECT inhrelid, depth, false FROM reached JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_inherits ON inhparent = id
-		WHERE depth = 'heirs' OR depth = 'partitions' AND relkind = 'p'),
+		UNION SELECT next, depth, false FROM reached JOIN pg_catalog.pg_class c ON c.oid = id, LATERAL (
+			SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = id AND (depth IN ('heirs', 'referrers') OR depth = 'partitions' AND relkind = 'p')
+			UNION ALL SELECT conrelid FROM pg_catalog.pg_constraint WHERE confrelid = id AND depth = 'referrers') AS below (next)),
 	above (id) AS (SELECT id FROM reached UNION SELECT inhparent FROM above JOIN pg_catalog.pg_inherits ON inhrelid = id),
 	tables (id, first, whole) AS (SELECT id, pg_catalog.bool_or(first), pg_catalog.count(depth) > 0 FROM above LEFT JOIN reached USING (id) GROUP BY id),
 	uses (use) AS (SELECT %d)
@@ -93,6 +95,7 @@ const (
 )
 
 // reach is a table that a statement names, and which of its descendants it works on: "heirs", "partitions" or none.
+// "referrers" has the heirs, and whatever has a foreign key to any of those.
 type reach struct {
 	relation
 	depth string
@@ -126,7 +129,7 @@ type asker func(context.Context, string) ([][]string, error)
 func reaches(tree *pg.Node) (named []reach, how use) {
 	all := func(depth string, tables ...*pg.RangeVar) {
 		for _, table := range tables {
-			if named = append(named, reach{relation: relationOf(table)}); table.GetInh() || depth == "partitions" {
+			if named = append(named, reach{relation: relationOf(table)}); table.GetInh() || depth != "heirs" {
 				named[len(named)-1].depth = depth
 			}
 		}
@@ -141,7 +144,10 @@ func reaches(tree *pg.Node) (named []reach, how use) {
 			all("partitions", tree.GetCopyStmt().GetRelation())
 		}
 		return named, writing
-	case *pg.Node_SelectStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_TruncateStmt, *pg.Node_ExplainStmt:
+	case *pg.Node_TruncateStmt:
+		all(terse.Choose(node.TruncateStmt.GetBehavior() == pg.DropBehavior_DROP_CASCADE, "referrers", "heirs"), nodesOf[*pg.RangeVar](tree)...)
+		return named, writing
+	case *pg.Node_SelectStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_ExplainStmt:
 		all("heirs", nodesOf[*pg.RangeVar](tree)...)
 		return named, writing
 	case *pg.Node_CreateTableAsStmt:
@@ -168,9 +174,11 @@ func reaches(tree *pg.Node) (named []reach, how use) {
 	return named, planning
 }
 
-// bringsCode reports whether a definition has an expression that is active, and that PostgreSQL may compute as it defines.
-// Any constant is, by its type's input. A new table's checks and defaults are not, nor is the body of a view or a routine.
-func bringsCode(ctx context.Context, ask asker, tree *pg.Node) (bool, error) {
+// computedNames has the names in those expressions of a definition that PostgreSQL may compute as it defines. Each list begins with an empty one.
+type computedNames struct{ routines, operators, types []string }
+
+// namesComputedBy counts any constant, for its type's input. It leaves out a new table's checks and defaults, and the body of a view or a routine.
+func namesComputedBy(tree *pg.Node) computedNames {
 	var computed []*pg.Node
 	switch node := tree.GetNode().(type) {
 	case *pg.Node_IndexStmt, *pg.Node_CreateStatsStmt, *pg.Node_AlterDomainStmt:
@@ -202,9 +210,17 @@ func bringsCode(ctx context.Context, ask asker, tree *pg.Node) (bool, error) {
 			types = append(types, last(name))
 		}
 	}
-	if strings.Join(slices.Concat(routines, operators, types), "") == "" {
+	return computedNames{routines, operators, types}
+}
+
+func (n computedNames) lists() []any {
+	return []any{listed(n.routines, pgsql.Literal), listed(n.operators, pgsql.Literal), listed(n.types, pgsql.Literal)}
+}
+
+func (n computedNames) areActive(ctx context.Context, ask asker) (bool, error) {
+	if strings.Join(slices.Concat(n.routines, n.operators, n.types), "") == "" {
 		return false, nil
 	}
-	rows, err := ask(ctx, fmt.Sprintf(namedSQL, listed(routines, pgsql.Literal), listed(operators, pgsql.Literal), listed(types, pgsql.Literal)))
+	rows, err := ask(ctx, fmt.Sprintf(namedSQL, n.lists()...))
 	return err == nil && rows[0][0] == "t", err
 }

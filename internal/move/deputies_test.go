@@ -97,16 +97,30 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 		}
 	})
 	t.Run("code that a statement doesn't name", func(t *testing.T) {
-		psql(t, url, `CREATE TABLE house.doors (k int PRIMARY KEY CHECK (k > lodger.pry())); CREATE TABLE lodger.keys (door int REFERENCES house.doors);
-			CREATE TRIGGER peek BEFORE TRUNCATE ON lodger.keys EXECUTE FUNCTION lodger.peek(); ALTER TABLE lodger.keys OWNER TO lodger`)
-		for name, sql := range devtest.InOrder(map[string]string{"a cascade": "TRUNCATE house.doors CASCADE;", "the loader's check": "INSERT INTO house.doors VALUES (2);"}) {
-			t.Run(name, func(t *testing.T) {
-				err := load(sql + endOfDump).Run(t.Context())
-				psql(t, url, "DROP SCHEMA IF EXISTS zoneproof_load CASCADE")
-				knownbug.Expect(t, "load-runs-other-roles-code", err, "the lodger's code has got")
-			})
+		psql(t, url, `CREATE TABLE house.doors (k int PRIMARY KEY); CREATE TABLE house.locks (k int PRIMARY KEY REFERENCES house.doors);
+			CREATE TABLE lodger.keys (k int REFERENCES house.locks); CREATE TRIGGER peek BEFORE TRUNCATE ON lodger.keys EXECUTE FUNCTION lodger.peek();
+			CREATE VIEW lodger.hole AS SELECT lodger.pry();
+			CREATE FUNCTION house.knock() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lodger.PRY(); END';
+			CREATE FUNCTION house.look() RETURNS int LANGUAGE sql AS 'TABLE lodger.hole'; CREATE FUNCTION house.prying() RETURNS int LANGUAGE sql AS 'SELECT 0 AS prying';
+			ALTER TABLE lodger.keys OWNER TO lodger; ALTER VIEW lodger.hole OWNER TO lodger`)
+		try := func(sql string) error {
+			defer psql(t, url, "DROP SCHEMA IF EXISTS zoneproof_load CASCADE; DROP TABLE IF EXISTS house.bin")
+			return load(sql + endOfDump).Run(t.Context())
 		}
-		psql(t, url, "DROP TABLE lodger.keys, house.doors")
+		stops(t, try("TRUNCATE ONLY house.doors CASCADE;"), "lodger.keys")
+		stops(t, try("CREATE INDEX ON house.doors ((k + house.knock()));"), "lodger.pry")
+		stops(t, try("CREATE TABLE house.bin (k int CHECK (k > house.knock())); INSERT INTO house.bin VALUES (2);"), "lodger.pry")
+		fill := func(columns string) error {
+			return try("CREATE TABLE house.bin " + columns + ";\nINSERT INTO house.bin VALUES (2);")
+		}
+		for columns, object := range map[string]string{
+			"(k int CHECK (k > lodger.pry()))": "lodger.pry", "(k int CHECK (k > house.knock()))": "lodger.pry", "(k int, n int DEFAULT lodger.pry())": "lodger.pry",
+			"(k int, sizes lodger.size[])": "lodger.pry", "(k int, n int DEFAULT house.look())": "lodger.pry",
+		} {
+			stops(t, fill(columns), object)
+		}
+		require.NoError(t, fill("(k int CHECK (k > house.prying()), name house.citext REFERENCES lodger.names)"))
+		psql(t, url, "DROP TABLE lodger.keys, house.locks, house.doors; DROP VIEW lodger.hole; DROP FUNCTION house.knock, house.look, house.prying")
 	})
 	t.Run("a partition of another role's table", func(t *testing.T) {
 		const mixed = `CREATE TABLE next.flats (k int) PARTITION BY HASH (k);

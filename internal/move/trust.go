@@ -99,6 +99,12 @@ func (t *trust) admit(ctx context.Context, st *statement, rights []string, most 
 		}
 		return err != nil
 	})
+	if err == nil && !t.alone && st.definesAndUses() { // the catalogs can't show yet what it defines
+		var named []suspect
+		if named, err = borrowedCode(ctx, t.ask, nil, most, everyNameIn(st.sql)); err == nil {
+			err = t.judge(ctx, st, named, rights)
+		}
+	}
 	if most == writing && len(st.others) == 0 {
 		t.passed = filled
 	}
@@ -114,10 +120,14 @@ type suspect struct {
 }
 
 func (t *trust) admitPart(ctx context.Context, st *statement, rights []string, most use) error {
-	suspects, err := t.suspects(ctx, st, most)
+	suspects, err := t.suspects(ctx, st, most, slices.Contains(rights, t.config.User))
 	if err != nil {
 		return err
 	}
+	return t.judge(ctx, st, suspects, rights)
+}
+
+func (t *trust) judge(ctx context.Context, st *statement, suspects []suspect, rights []string) error {
 	for _, s := range suspects {
 		owner := cmp.Or(t.given[s.object], s.owner, t.config.User)
 		if st.tree.GetRefreshMatViewStmt() != nil { // which PostgreSQL runs as the view's owner
@@ -143,34 +153,48 @@ func (t *trust) admitPart(ctx context.Context, st *statement, rights []string, m
 	return nil
 }
 
-func (t *trust) suspects(ctx context.Context, st *statement, most use) (suspects []suspect, _ error) {
+// suspects has what their code calls too, if that would get the loader's rights. A deputy lends only what its role lent on the source.
+func (t *trust) suspects(ctx context.Context, st *statement, most use, asLoader bool) (suspects []suspect, _ error) {
+	if view := st.tree.GetRefreshMatViewStmt(); view != nil {
+		return []suspect{{object: object{relationOf(view.GetRelation()), true}}}, nil
+	}
 	named, how := reaches(st.tree)
 	tables, err := tablesCode(ctx, t.ask, named, min(how, most))
 	if err != nil {
 		return nil, err
 	}
+	var withCode []relation
 	for _, table := range tables {
 		if table.hasCode {
+			withCode = append(withCode, table.relation)
 			suspects = append(suspects, suspect{object{table.relation, true}, table.owner, table.isChild || len(named) > 1})
 		}
 	}
-	if view := st.tree.GetRefreshMatViewStmt(); view != nil {
-		return []suspect{{object: object{relationOf(view.GetRelation()), true}}}, nil
+	names := namesComputedBy(st.tree)
+	if subject := st.subject(); subject.name != "" {
+		if brings, err := names.areActive(ctx, t.ask); err != nil {
+			return nil, err
+		} else if brings {
+			suspects = append(suspects, st.suspect(tables))
+		}
 	}
-	subject := st.subject()
-	if subject.name == "" {
+	if !asLoader || len(suspects) == 0 {
 		return suspects, nil
 	}
-	if brings, err := bringsCode(ctx, t.ask, st.tree); !brings {
-		return suspects, err
-	}
+	borrowed, err := borrowedCode(ctx, t.ask, withCode, min(how, most), names)
+	return append(suspects, borrowed...), err
+}
+
+// suspect is a definition's subject, given the tables that it reaches.
+func (st *statement) suspect(tables []reachedTable) suspect {
+	subject := st.subject()
 	s := suspect{object: subject, mayBeKept: st.tree.GetCreateStmt() != nil}
 	for _, table := range tables {
 		if table.name == subject.name && (table.schema == subject.schema || subject.schema == "") {
 			s = suspect{object{table.relation, true}, table.owner, table.isChild}
 		}
 	}
-	return append(suspects, s), nil
+	return s
 }
 
 // subject is the object whose owner has chosen a definition's expressions.

@@ -42,9 +42,12 @@ This release's scripts say when none is. One of 0.3.1 or 0.4.0 is read ahead for
 
 The tests found one more fault: a dump gave a partition to its root's owner without letting that role create in the partition's schema, so the load failed with 42501. A dump now grants that for the while.
 
-**Left to the operator.** A script's own calls and `DO` blocks are the loader's choice, and are not followed.
+**Code that a statement doesn't name.** A role's code still ran as the loader if the loader's own table called it, or `TRUNCATE ... CASCADE` reached its trigger. The load now follows foreign keys for a cascade.
+For whatever has code and runs as the loader, it follows `pg_depend` and the words of bodies, and judges each routine, domain and table that it finds by its own owner (`move/borrowed.go`). That is one or two more queries.
+The new test found a third way: a line that made a table and filled it was judged before the table existed. Every name in such a line now counts.
+
+**Left to the operator.** A script's own calls and `DO` blocks are the loader's choice, and are not followed. Nor is a name that the loader's own code builds from pieces.
 
 **Still open.** A check that reads another role's table under row security needs `--accept-code`.
-And a role's code still runs with the loader's rights, unasked, if the loader's own table calls it, or `TRUNCATE ... CASCADE` reaches its trigger.
 
-**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, two subtests of `TestHardCases` on another role's code, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`. The subtests of row security, and of code that a statement doesn't name, are expected to fail.
+**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, two subtests of `TestHardCases` on another role's code, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`. The subtest of row security is expected to fail.
