@@ -17,9 +17,19 @@ With crowds of 600 to 4,800, 4 or 5 got in. The 1,500 `LISTEN`s took 0.2 s on tw
 
 **Cost.** A caller that has just missed a round waits for two. While a router is silent, a login with a limit can so take two seconds in place of one.
 
-**What stays.** A router that is silent for a second is still left out, or a lost zone would lock out every role that has a limit. A session that a door moves is never refused, and nor is an operator's command.
+**What stays.** A router that is silent for a second is still left out, or a lost zone would lock out every role that has a limit. An operator's command is never refused.
 A round of `LISTEN` still opens a connection to each primary. A call on the link would spare that, but nodes of 0.4.0 know none.
 
-**Still open,** from reading, and not staged. A router can't tell a door's move from a further use of its ticket. So a client that has logged in, and speaks as a door, could open sessions past its role's limit.
+**A client that speaks as a door** could use its ticket again and again, since a router can't tell that from a move, and no move was counted against the limit.
+A router now refuses a ticket once it alone has twice the limit, since each true session may still be counted there from before its last move. The ticket carries the limit of its login, so a lowered limit ends no session.
 
-**Tests.** `TestACrowdKeepsToItsRolesLimit`, `TestACrowdOfListenersSharesItsConnections` and `TestRoundsAreSharedFreshAndWanted`.
+**Still open,** and not staged. That bounds such a client at twice the limit on each router, and not at the limit. These were weighed:
+
+| Cure | Why not |
+|---|---|
+| Count a move on all routers, as a login is | When a zone is lost, every move would wait a second for its routers. And the router that was left may still count the session |
+| A ticket for one session, which ends its earlier self | The client could log in, keep the ticket and drop the connection, again and again. A router can't tell that from a door that was cut off |
+| Keep a dropped session's place until its ticket expires | An application that crashes would be locked out for an hour |
+| Count afterwards, and end the surplus | The client would open them again as fast, so the bound stays the same |
+
+**Tests.** `TestACrowdKeepsToItsRolesLimit`, `TestATicketOpensNoCrowd`, `TestWhatEndsATicket`, `TestACrowdOfListenersSharesItsConnections` and `TestRoundsAreSharedFreshAndWanted`.

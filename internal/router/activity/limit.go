@@ -86,6 +86,16 @@ func (r *Registry) Count(ctx context.Context, cluster Cluster, s *Session, limit
 	return leave, err == nil && place+others <= *limit
 }
 
+// CountMoved is Count for a session that a door has brought. A move can't wait for other routers, and any session may
+// still be counted here from before its last one. So this only bounds what a client gains by speaking as a door.
+func (r *Registry) CountMoved(known *catalog.Catalog, s *Session, limit *int) (leave func(), within bool) {
+	if limit != nil {
+		limit = new(2 * *limit)
+	}
+	place, leave := r.census.enter(s.Login, limit, known)
+	return leave, limit == nil || place <= *limit
+}
+
 func (r *Registry) countElsewhere(ctx context.Context, routers question.Routers, self int, role string) (count int) {
 	asked := survey{Only: role, Counts: true}
 	var rows []Row

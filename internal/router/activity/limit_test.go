@@ -88,3 +88,14 @@ func TestACrowdKeepsToItsRolesLimit(t *testing.T) {
 		require.Equal(t, 1, r.crowd(t.Context(), "shop", 1, 1))
 	})
 }
+
+func TestATicketOpensNoCrowd(t *testing.T) {
+	var r Registry
+	known, admitted := &catalog.Catalog{Version: 1}, 0
+	for range 100 {
+		if _, within := r.CountMoved(known, &Session{Login: catalog.Role{Name: "reports", LoggedIn: 1}}, new(5)); within {
+			admitted++
+		}
+	}
+	require.Equal(t, 10, admitted, "each of five may meet itself")
+}

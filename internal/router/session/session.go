@@ -143,10 +143,15 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 // count holds a session to its role's limit.
 func (srv *Server) count(ctx context.Context, s *activity.Session, login txn.Login) (leave func(), refusal error) {
 	limit := s.Login.Connections
-	if login.AdminOnly || login.TakenOver {
+	if login.AdminOnly {
 		limit = nil
 	}
-	leave, within := srv.sessions.Count(ctx, srv.fleet, s, limit)
+	var within bool
+	if login.TakenOver {
+		leave, within = srv.sessions.CountMoved(srv.fleet.Catalog(), s, limit)
+	} else {
+		leave, within = srv.sessions.Count(ctx, srv.fleet, s, limit)
+	}
 	switch {
 	case within:
 	case ctx.Err() != nil:

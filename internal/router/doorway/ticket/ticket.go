@@ -18,6 +18,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -54,6 +55,8 @@ type grant struct {
 	Role     string
 	LoggedIn uint64
 	Expires  int64
+	// Bound is one more than the role's connection limit, or zero for none. Release 0.4.0 leaves it out.
+	Bound int `cbor:",omitempty"`
 }
 
 type signed struct {
@@ -79,7 +82,10 @@ func NewOffice(identity *creds.Identity) *Office {
 
 // Issue makes a ticket for a role as it logged in.
 func (o *Office) Issue(door Door, role catalog.Role, now time.Time) ([]byte, error) {
-	g := grant{door, role.Name, role.LoggedIn, now.Truncate(Renewal).Add(Lifetime).Unix()}
+	g := grant{Door: door, Role: role.Name, LoggedIn: role.LoggedIn, Expires: now.Truncate(Renewal).Add(Lifetime).Unix()}
+	if role.Connections != nil {
+		g.Bound = *role.Connections + 1
+	}
 	if ticket, ok := o.issued.Get(g); ok {
 		return ticket, nil
 	}
@@ -94,7 +100,7 @@ func (o *Office) Issue(door Door, role catalog.Role, now time.Time) ([]byte, err
 	return ticket, nil
 }
 
-// Redeem returns the role that a door's ticket logs in as.
+// Redeem returns the role that a door's ticket logs in as. Its limit is no lower than the session has had, since a lower one ends no session.
 func (o *Office) Redeem(door Door, ticket []byte, known *catalog.Catalog, now time.Time) (catalog.Role, error) {
 	g, ok := o.verified.Get(sha256.Sum256(ticket))
 	if !ok {
@@ -117,6 +123,9 @@ func (o *Office) Redeem(door Door, ticket []byte, known *catalog.Catalog, now ti
 	}
 	role := known.Current(login)
 	role.LoggedIn = known.Version
+	if role.Connections != nil {
+		role.Connections = terse.Choose(g.Bound > 0, new(max(*role.Connections, g.Bound-1)), nil)
+	}
 	return role, nil
 }
 

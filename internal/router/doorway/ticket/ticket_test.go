@@ -41,6 +41,14 @@ func TestWhatEndsATicket(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "shop", role.Name, "a ticket follows a rename")
 
+	for _, limits := range [][3]*int{{new(5), new(0), new(5)}, {new(5), new(9), new(9)}, {nil, new(0), nil}, {new(5), nil, nil}} {
+		limited, err := other.Issue(door, catalog.Role{Name: "app", LoggedIn: 5, Connections: limits[0]}, now)
+		require.NoError(t, err)
+		role, err = other.Redeem(door, limited, with(catalog.Role{Name: "app", Connections: limits[1]}), now)
+		require.NoError(t, err)
+		assert.Equal(t, limits[2], role.Connections, "a session moves under the higher of its login's limit and today's")
+	}
+
 	refuses := func(why string, door Door, ticket []byte, known *catalog.Catalog, at time.Time) {
 		t.Helper()
 		_, err := other.Redeem(door, ticket, known, at)
