@@ -9,12 +9,13 @@ The row's line lacked the new column, with no error. Other lines had a column's 
 
 **A wrong guess.** The rewrite was thought to have to overlap the DDL, whose locks mostly prevent that, so a first attempt found no loss. It need only come before the decoding.
 
-**Fix.** The WAL names each such file, and its size. When a transaction defines a table, the decoder reads the WAL from there to its end, and looks for the files before it uses another row (`decode/mappings.go`).
-If one is missing or short, the seat drops its slot, and a peer decodes.
+**Fix.** The WAL has each such file's name and bytes. When a transaction defines a table, the decoder reads the WAL from there to its end, and looks for the files before it uses another row (`decode/mappings.go`).
+If one is missing, short or has other bytes, the seat drops its slot, and a peer decodes.
 
-**Still open.** Noise in a file of the right size gives the same wrong line. The WAL has each file's bytes, so the decoder could compare those too.
-Nor does it notice a file that is lost within a second of that look, or a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
+The first fix compared only sizes, so noise gave the same wrong line.
+
+**What stays.** It doesn't notice a file that is damaged within a second of that look, or a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
 
 **Cost.** While it decodes DDL, a seat opens one more session a second, and reads its backlog of WAL once more.
 
-**Test.** `TestASlotThatHasLostAMappingDecodesNoRowByTheOldColumns`. Its subtest of noise is expected to fail.
+**Test.** `TestASlotThatHasLostAMappingDecodesNoRowByTheOldColumns`.

@@ -2,7 +2,9 @@ package decode
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
@@ -24,17 +26,17 @@ type mappings struct {
 	whole time.Time
 }
 
-// mapping is a file, and the size that it has at least.
+// mapping is a stretch of a file, with the SHA-256 of what the WAL put there.
 type mapping struct {
-	name  string
-	bytes uint64
+	name, digest  string
+	offset, bytes uint64
 	// xid is the transaction that it is for, and began is where the rewrite did.
 	xid   uint32
 	began wal.LSN
 }
 
 func asMapping(record *wal.Record) (_ mapping, ok bool) {
-	const operationMask, rewrite, headerBytes, entryBytes = 0x70, 0x00, 40, 36
+	const operationMask, rewrite, headerBytes = 0x70, 0x00, 40
 	if manager, operation := record.Kind(); manager != wal.ManagerHeap2 || operation&operationMask != rewrite {
 		return mapping{}, false
 	}
@@ -44,7 +46,8 @@ func asMapping(record *wal.Record) (_ mapping, ok bool) {
 	}
 	native := binary.NativeEndian
 	m := mapping{xid: native.Uint32(main), began: wal.LSN(native.Uint64(main[32:]))}
-	m.bytes = native.Uint64(main[16:]) + entryBytes*uint64(native.Uint32(main[24:]))
+	digest := sha256.Sum256(main[headerBytes:])
+	m.offset, m.bytes, m.digest = native.Uint64(main[16:]), uint64(len(main)-headerBytes), hex.EncodeToString(digest[:])
 	m.name = fmt.Sprintf("map-%x-%x-%X_%X-%x-%x", native.Uint32(main[4:]), native.Uint32(main[8:]), uint32(m.began>>32), uint32(m.began), m.xid, record.XID())
 	return m, true
 }
@@ -76,12 +79,13 @@ func (m *mappings) require(ctx context.Context, config Config, xid uint32, at wa
 	// PostgreSQL removes the files of rewrites that the slot has passed, and no slot has passed this transaction.
 	m.logged = slices.DeleteFunc(m.logged, func(file mapping) bool { return file.began < at || int32(file.xid-xid) < 0 })
 	for _, file := range m.logged {
-		var size uint64
-		if err := scanRow(ctx, conn, fmt.Sprintf("SELECT coalesce((pg_stat_file('pg_logical/mappings/%s', true)).size, 0)", file.name), &size); err != nil {
+		var digest string
+		const digestSQL = "SELECT encode(sha256(coalesce(pg_read_binary_file('pg_logical/mappings/%s', %d, %d, true), '')), 'hex')"
+		if err := scanRow(ctx, conn, fmt.Sprintf(digestSQL, file.name, file.offset, file.bytes), &digest); err != nil {
 			return err
 		}
-		if size < file.bytes {
-			return fmt.Errorf("%w: pg_logical/mappings/%s has %d of %d bytes", ErrUnsound, file.name, size, file.bytes)
+		if digest != file.digest {
+			return fmt.Errorf("%w: pg_logical/mappings/%s lacks the %d bytes that the WAL put at %d", ErrUnsound, file.name, file.bytes, file.offset)
 		}
 	}
 	m.whole = time.Now()

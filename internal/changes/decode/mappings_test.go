@@ -4,14 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres/pgtest"
 )
 
@@ -26,21 +24,11 @@ func TestASlotThatHasLostAMappingDecodesNoRowByTheOldColumns(t *testing.T) {
 
 	files, err := filepath.Glob(s.Data.Path("pg_logical/mappings/*"))
 	require.NoError(t, err)
-	t.Run("noise of the right size", func(t *testing.T) {
-		for _, file := range files {
-			content, err := os.ReadFile(file)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(file, make([]byte, len(content)), 0o600))
-		}
-		var wrong error
-		_ = s.decodeTo(s.tip, end, func(block changes.Block) { // any refusal is right
-			if body := string(block.Body()); strings.Contains(body, `"after":{"k":1}`) {
-				wrong = errors.New("a line lacks its new column: " + body)
-			}
-		})
-		knownbug.Expect(t, "lost-mapping-drops-a-column", wrong, "lacks its new column")
-	})
-	for _, spoil := range []func(string) error{func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
+	zero := func(path string) error {
+		content, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(path, make([]byte, len(content)), 0o600))
+	}
+	for _, spoil := range []func(string) error{zero, func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
 		for _, file := range files {
 			require.NoError(t, spoil(file))
 		}
