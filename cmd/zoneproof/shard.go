@@ -102,7 +102,10 @@ func shardAddCommand() *cobra.Command {
 			err = guardRoom(status, withShard(status))
 			t.AddShard([topology.Zones]topology.Seat{})
 		}
-		if err = errors.Join(err, router.CheckJoin(ctx, joined, *how)); err != nil {
+		if joined == 1 || *checkOnly {
+			err = errors.Join(err, router.CheckJoin(ctx, joined, *how))
+		}
+		if err != nil {
 			return err
 		} else if *checkOnly {
 			fmt.Fprintf(cmd.OutOrStdout(), "Nothing was found that keeps shard %d from being added.\n", joined)

@@ -74,4 +74,6 @@ type Joined struct {
 	Stamp   Stamp  `cbor:",omitempty"`
 	// Catalog is the JSON of the one that the join would leave. A lone shard gives it as its part begins.
 	Catalog string `cbor:",omitempty"`
+	// Definitions is the JSON of zoneproof.stored_queries. Shard 0 gives it as its part begins.
+	Definitions string `cbor:",omitempty"`
 }

@@ -8,4 +8,4 @@
 
 **Not fixed.** A cure is to send a column as its relation's address and its name.
 
-**Test.** `TestOpenBugsOfALoneShardThatGrows`, in its part "a comment on a view's column", is expected to fail.
+**Test.** `TestALoneShardsDefinitionsOutlastItsGrowth`, in its part "a comment on a view's column", is expected to fail.

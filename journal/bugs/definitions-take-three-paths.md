@@ -1,8 +1,8 @@
-# A definition is stored in another way on one shard, or by a block (open)
+# A definition was stored in another way on one shard, or by a block
 
 **Found by** independent testers of notifications, of growth, of schemas and of the design, in release 0.4.0.
 
-**How it shows.** In seven ways:
+**How it showed.** In seven ways:
 
 | Made | Result |
 |---|---|
@@ -14,11 +14,34 @@
 | Before a second shard, a materialized view whose function reads a sharded table | Each `REFRESH` gets 0A000 |
 | In a `DO` block, a trigger's function with `NOTIFY` or `CURRENT_TIMESTAMP` | Each write gets 0A000, or each on several shards |
 
-`shard add` names none of these. To mend a policy or a trigger's function on several shards, define it again in a statement of its own.
+`shard add` named none of these.
 
-**Cause.** A router rewrites a definition only if it is a statement of its own, on several shards. `withOneTime` leaves the rewritten text out on one, and `repeat.textOf` sends a block's as it was written.
-`Plan.routeCollected` drops every `Refusal` on one shard, even those about notifications. And `foresee.Refusals` tries one key, and no `REFRESH`.
+**Cause.** A router rewrote a definition only if it was a statement of its own, on several shards. `Plan.routeCollected` dropped every `Refusal` on one shard, even those about notifications.
+And `foresee.Refusals` tried one key, and no `REFRESH`.
 
-**Not fixed.** The cure is one function that gives the stored text on every path. The first join would run it over all definitions, and name those that change. Refusals of notifications would hold on one shard too.
+**Fix.**
 
-**Test.** `TestOpenBugsOfALoneShardThatGrows` has the first six, and `TestOpenBugsOfPlainSQL` the last. All are expected to fail.
+| Path | Now |
+|---|---|
+| One shard | It stores the same text as several |
+| A function that code makes | After the repeat, every shard replaces it with the router's form of what shard 0 then has. So a later `ALTER`, rename or drop in the same code holds |
+| A policy or a view that needs an order, in a block of DDL alone | It is refused, as it already was in other code |
+| `tcn` | The refusal holds on one shard too |
+| DDL that only a lone shard may run, such as that `TRUNCATE` | Its transaction commits in two phases. PostgreSQL itself refuses to prepare one that has run `NOTIFY`, however the text was made |
+| What is stored already | Shard 0 gives the join its policies and views as statements, and the router plans each. The first join names those that it would store otherwise, and no flag passes them. It also names triggers that read their own shard's time, and materialized views that reach a sharded table |
+
+The last also finds a policy from before its table became a reference table. On a cluster that has grown, `shard add --check` names such policies.
+A stored order must be known again in PostgreSQL's printing, which has no positions and drops needless casts (`asPrinted`).
+
+| Not chosen | Why |
+|---|---|
+| Let the join rewrite them | It runs for an operator, who need not own them |
+| Refuse each statement across shards under such a policy | The router can't tell which policies bind a role. An upgrade would stop queries that mostly have no ties |
+| Stop later joins too | Their shard is listed before it joins, and they make nothing worse |
+| Watch the `TRUNCATE` as dynamic SQL | A node watches no step of DDL |
+
+**Cost.** DDL alone: one query and one more command for each such function in code, and a second phase for a lone shard's DDL with unread code. A lone shard's triggers now read one setting for the time.
+
+**What stays.** A cluster that 0.4.0 grew keeps such a policy until it is defined again, and only `--check` says so. A function that code gives to a role which its caller can't act for stays as it was written, and is refused when it runs.
+
+**Test.** `TestALoneShardsDefinitionsOutlastItsGrowth`, and `TestAJoinNamesTriggersThatReadTheirOwnClock`.

@@ -1,11 +1,11 @@
-# A variable named `notify` is taken for the statement (open)
+# A variable named `notify` was taken for the statement
 
 **Found by** an independent tester of clients and notifications, in release 0.4.0.
 
-**How it shows.** On several shards, a function of PL/pgSQL that declares such a variable, other than first, gets 42601. Under `check_function_bodies = off`, as in a dump, the damaged body is stored, and each call fails.
+**How it showed.** On several shards, a function of PL/pgSQL that declared such a variable, other than first, got 42601. Under `check_function_bodies = off`, as in a dump, the damaged body was stored, and each call failed.
 
-**Cause.** `callNotify` takes any `; notify WORD ;` for the statement, also between `DECLARE` and `BEGIN`.
+**Cause.** `callNotify` took any `; notify WORD ;` for the statement, also between `DECLARE` and `BEGIN`.
 
-**Not fixed.** A cure is to find the statements with the parser of PL/pgSQL. It must come before [that for one shard's definitions](definitions-take-three-paths.md), which would spread this bug.
+**Fix.** It passes over each block's declarations. The planner's reader of PL/pgSQL was not used, since it needs a catalog and keeps no places. A damaged body can't be mended, so create that function again.
 
-**Test.** `TestOpenBugsOfPlainSQL`, in its part "a variable named notify", is expected to fail.
+**Test.** `TestOnlyAStatementIsTakenForNotify`, and a function in `TestALoneShardsDefinitionsOutlastItsGrowth`.

@@ -32,7 +32,7 @@ func (c *Cluster) firstNode(shard int) int {
 // AddShard has the supervisor, in another process, start a shard. It then has that join, through the first router.
 func (c *Cluster) AddShard(ctx context.Context, how admin.Joining) (shard int, err error) {
 	router := admin.Remote(c.urls[0])
-	if shard, _, err = router.Joined(ctx); err == nil {
+	if shard, _, err = router.Joined(ctx); err == nil && shard == 1 {
 		err = router.CheckJoin(ctx, shard, how)
 	}
 	if err == nil {

@@ -120,6 +120,9 @@ func (p *joinPart) answer(node JoinNode, rows *holds.Holds, call *wire.JoinCall)
 		if err == nil && node.Shard() == 0 && call.Shard == 1 && !call.Again {
 			answer.Catalog, err = p.value(ctx, "SELECT zoneproof.layout()")
 		}
+		if err == nil && node.Shard() == 0 && !call.Again {
+			answer.Definitions, err = p.value(ctx, "SELECT zoneproof.stored_queries()")
+		}
 	case op == wire.DrawBlueprint:
 		answer.Blueprint, err = p.drawBlueprint(ctx, node)
 	case op == wire.BuildSchema && node.Shard() == call.Shard:

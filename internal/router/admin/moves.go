@@ -63,7 +63,7 @@ type Joining struct {
 
 func (j Joining) call(shard int, checkOnly bool) string {
 	args := fmt.Sprintf("%d, max_hold => %s", shard, pgsql.Literal(j.MaxHold))
-	if shard == 1 { // release 0.3.1 takes neither, and adds no such shard
+	if shard == 1 || checkOnly { // release 0.3.1 takes neither, and adds no such shard
 		args += fmt.Sprintf(", accept_refusals => %t, check_only => %t", j.AcceptRefusals, checkOnly)
 	}
 	return "join_shard(" + args + ")"
@@ -75,11 +75,9 @@ func (r Remote) Join(ctx context.Context, shard int, how Joining) error {
 	return err
 }
 
-// CheckJoin names what a second shard would break, and changes nothing. It passes any later one.
-func (r Remote) CheckJoin(ctx context.Context, shard int, how Joining) (err error) {
-	if shard == 1 {
-		_, err = r.Move(ctx, how.call(shard, true))
-	}
+// CheckJoin names what a second shard would break, and changes nothing. For a later one it names the policies on which shards may already disagree.
+func (r Remote) CheckJoin(ctx context.Context, shard int, how Joining) error {
+	_, err := r.Move(ctx, how.call(shard, true))
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == "0A000" {
 		return errors.New("this router's release adds no shard to a cluster of one: finish the upgrade")
 	}

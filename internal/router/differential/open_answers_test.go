@@ -29,8 +29,6 @@ func TestOpenBugsOfPlainSQL(t *testing.T) {
 		"a history of old values":           testHistoryOfOldValues,
 		"a materialized view of statistics": testMaterializedStatistics,
 		"a snapshot that begins with COPY":  testCopyBeginsASnapshot,
-		"a trigger that a block made":       testTriggersMadeInABlock,
-		"a variable named notify":           testVariableNamedNotify,
 		"the most parameters":               testTheMostParameters,
 		"pg-boss's options":                 testOptionsOfPGBoss,
 		"pg_dump":                           testStockDumps,
@@ -118,27 +116,6 @@ func testCopyBeginsASnapshot(t *testing.T, s servers) {
 	_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(rows), "COPY arrivals FROM STDIN")
 	c.must("ROLLBACK")
 	knownbug.Expect(t, "repeatable-read-cannot-begin-with-copy", err, "0A000")
-}
-
-func testTriggersMadeInABlock(t *testing.T, s servers) {
-	for name, body := range map[string]string{"notifying": "NOTIFY jobs", "stamping": "NEW.at := CURRENT_TIMESTAMP"} {
-		t.Run(name, func(t *testing.T) {
-			c := connect(t, s.URL(0))
-			named := strings.NewReplacer("@", name)
-			c.must(named.Replace("CREATE TABLE @ (k int, at timestamptz); SELECT zoneproof.shard_table('@', 'k')"))
-			c.must(named.Replace("INSERT INTO @ SELECT generate_series(1, 20)"))
-			c.must(named.Replace(`DO $$ BEGIN CREATE FUNCTION @() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ` + body + `; RETURN NEW; END';
-				CREATE TRIGGER @ BEFORE UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION @(); END $$`))
-			knownbug.Expect(t, "definitions-take-three-paths", c.try(named.Replace("UPDATE @ SET at = NULL")), "0A000")
-		})
-	}
-}
-
-func testVariableNamedNotify(t *testing.T, s servers) {
-	w := s.twins(t, "public")
-	const function = "CREATE FUNCTION is_due() RETURNS boolean LANGUAGE plpgsql AS 'DECLARE n int := 7; notify boolean; BEGIN notify := n > 5; RETURN notify; END'"
-	w.stock.must(function)
-	knownbug.Expect(t, "variable-named-notify-is-rewritten", w.cluster.try(function), "42601")
 }
 
 func testTheMostParameters(t *testing.T, s servers) {

@@ -41,7 +41,7 @@ func join(ctx context.Context, f *fleet.Fleet, args *arguments) (*Report, error)
 		return nil, args.err
 	}
 	for began := time.Now(); ; {
-		tried, j := time.Now(), &joining{fleet: f, shard: shard, name: rand.Text(), maxHold: maxHold, acceptsRefusals: accepts}
+		tried, j := time.Now(), &joining{fleet: f, shard: shard, name: rand.Text(), maxHold: maxHold, acceptsRefusals: accepts, checkOnly: checkOnly}
 		err := j.findParts(ctx)
 		if err == nil && checkOnly {
 			if err = j.check(ctx); err == nil {
@@ -69,6 +69,7 @@ type joining struct {
 	maxHold time.Duration
 	// acceptsRefusals lets a second shard join though some code will then be refused.
 	acceptsRefusals bool
+	checkOnly       bool
 	// parts lists the shards that it changes. That is one alone if again is set, as in a [wire.JoinCall].
 	parts []int
 	again bool
@@ -112,8 +113,8 @@ func (j *joining) begin(ctx context.Context) error {
 		return err
 	case slices.ContainsFunc(begun[:j.shard], func(b *wire.Joined) bool { return b.Version != begun[0].Version }):
 		return errVersions
-	case j.shard == 1 && !j.acceptsRefusals:
-		return requireNoRefusals(begun[0].Catalog)
+	case j.shard == 1 || j.checkOnly:
+		return j.foresee(begun[0])
 	}
 	return nil
 }

@@ -85,6 +85,7 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	}
 	plan, err := planDefinition(a.Names, stmt)
 	a.AddIf(err != nil || plan.Kind != DDL || plan.Bulk() || plan.Has(effect.ForeignKeyAcross) || plan.placement.refusal != nil, effect.Irregular)
+	a.AddIf(needsOrder(a.Names, stmt), effect.Irregular)
 	// The catalog knows what the block has renamed by its former name, and only shard 0 tells which pieces ran code on sharded rows.
 	a.AddIf(err == nil && (plan.Foresight().ReadsAtHand || f.renames && evaluatesForRows(stmt)), effect.Irregular)
 	f.renames = f.renames || renamesCodeOrTable(stmt)

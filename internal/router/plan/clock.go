@@ -171,12 +171,17 @@ const sharedClockPrefix = "coalesce(nullif(pg_catalog.current_setting('" + Share
 // hardenedClockEnd is how that prefix ends once a shard has stored it, with a check that the router gave the time.
 const hardenedClockEnd = ")::int))::pg_catalog.timestamptz, "
 
-// storedFunction returns a CREATE FUNCTION as shards are to store it, or "" if it needs no change.
-func storedFunction(n naming.Names, sql string, stmt *pg.CreateFunctionStmt) string {
+func functionOptions(stmt *pg.CreateFunctionStmt) map[string]*pg.Node {
 	options := map[string]*pg.Node{}
 	for _, option := range stmt.GetOptions() {
 		options[option.GetDefElem().GetDefname()] = option.GetDefElem().GetArg()
 	}
+	return options
+}
+
+// storedFunction returns a CREATE FUNCTION as shards are to store it, or "" if it needs no change.
+func storedFunction(n naming.Names, sql string, stmt *pg.CreateFunctionStmt) string {
+	options := functionOptions(stmt)
 	bodies := options["as"].GetList().GetItems()
 	_, rest := lexer.Tokenize(sql).Cut("as")
 	if lexer.LowerASCII(options["language"].GetString_().GetSval()) != "plpgsql" ||
@@ -197,6 +202,11 @@ func storedFunction(n naming.Names, sql string, stmt *pg.CreateFunctionStmt) str
 		quoted = tag + body + tag
 	}
 	return sql[:literal.Start] + quoted + sql[literal.End:]
+}
+
+// ReadsOwnClock reports whether a trigger's function lacks that form, as one does that an earlier release stored on a lone shard.
+func (p *Planner) ReadsOwnClock(scope Scope, f *catalog.Function) bool {
+	return f.Language == "plpgsql" && shareClock(naming.New(p.cache.indexOf(scope.Catalog), scope), lexer.Tokenize(f.Body)) != f.Body
 }
 
 // shareClock returns the body of a trigger's function in the form of sharedClockPrefix.

@@ -84,6 +84,24 @@ func (p *Planner) Repeats(scope Scope, pieces []Piece, oneShard bool) (texts []s
 	return texts, nil
 }
 
+// UnstoredBodies takes the texts of [Planner.Repeats]. It lists the bodies of the functions that a statement would have stored in another form.
+func (p *Planner) UnstoredBodies(scope Scope, texts []string) (bodies []string, _ error) {
+	names := naming.New(p.cache.indexOf(scope.Catalog), scope)
+	for _, text := range texts {
+		node, err := p.Parse(text)
+		if err != nil {
+			return nil, err
+		}
+		if stmt := node.GetCreateFunctionStmt(); stmt != nil && storedFunction(names, text, stmt) != "" {
+			bodies = append(bodies, functionOptions(stmt)["as"].GetList().GetItems()[0].GetString_().GetSval())
+		}
+	}
+	return bodies, nil
+}
+
+// RunsUnreadCode is true of DDL that only a lone shard may run, since no router knows all that its code does.
+func (p *Plan) RunsUnreadCode() bool { return p.Kind == DDL && p.placement.refusal != nil }
+
 // stringOf returns the string at the top of a context. PostgreSQL doesn't escape it, so it must be the only reading that parses.
 func (p *Planner) stringOf(callers string) (string, error) {
 	const end, deepest = "\"\nPL/pgSQL function ", 50

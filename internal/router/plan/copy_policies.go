@@ -25,7 +25,7 @@ type policyStmt interface {
 	GetWithCheck() *pg.Node
 }
 
-// orderStored returns the text that several shards must run for DDL, or "" if that is its own.
+// orderStored returns the text that shards must run for DDL, or "" if that is its own.
 // Code that no statement may run yet is no reason to leave the order out, since that can be replaced.
 func orderStored(n naming.Names, node *pg.Node) (string, error) {
 	_, isPolicy := ast.Unwrap(node).(policyStmt)
@@ -47,6 +47,23 @@ func orderStored(n naming.Names, node *pg.Node) (string, error) {
 		return "", nil
 	}
 	return deparser.Deparse(node)
+}
+
+// needsOrder is true of DDL that can't be stored as it was written.
+func needsOrder(n naming.Names, stmt proto.Message) bool {
+	var node pg.Node
+	switch stmt := stmt.(type) {
+	case *pg.CreatePolicyStmt:
+		node.Node = &pg.Node_CreatePolicyStmt{CreatePolicyStmt: stmt}
+	case *pg.AlterPolicyStmt:
+		node.Node = &pg.Node_AlterPolicyStmt{AlterPolicyStmt: stmt}
+	case *pg.ViewStmt:
+		node.Node = &pg.Node_ViewStmt{ViewStmt: stmt}
+	default:
+		return false
+	}
+	ordered, err := orderStored(n, &node)
+	return ordered != "" || err != nil
 }
 
 // shownColumns stands in for a table's key, which a role may not be allowed to read. It looks only at

@@ -167,9 +167,27 @@ func (q *copyQuery) sortsBy(item *pg.SortBy, value *pg.Node) bool {
 	if len(item.GetUseOp()) > 0 {
 		return false
 	}
+	if q.a.statement.stored && ast.Same(q.asPrinted(value).ProtoReflect(), q.asPrinted(item.GetNode()).ProtoReflect()) {
+		return true
+	}
 	name := ast.NameOf(item.GetNode().GetColumnRef().GetFields())
 	return ast.Same(value.ProtoReflect(), item.GetNode().ProtoReflect()) || len(q.tables) == 1 && name.Schema == "" &&
 		ast.NameOf(value.GetColumnRef().GetFields()) == ast.Name{Schema: q.tables[0].alias, Name: name.Name} && name.Name != "" && !q.mayNameOutput(name.Name)
+}
+
+// asPrinted gives one form to an added value and to PostgreSQL's text of it, so that a stored order is known again.
+func (q *copyQuery) asPrinted(value *pg.Node) *pg.Node {
+	if place, outputs := int(value.GetAConst().GetIval().GetIval()), q.stmt.GetTargetList(); place > 0 && place <= len(outputs) {
+		return outputs[place-1].GetResTarget().GetVal()
+	}
+	collated := value.GetCollateClause()
+	if ast.NameOf(collated.GetCollname()).Builtin() != "C" {
+		return value
+	}
+	if cast := collated.GetArg().GetTypeCast(); ast.NameOf(cast.GetTypeName().GetNames()).Builtin() == "text" && cast.GetTypeName().GetArrayBounds() == nil {
+		return textInC(cast.GetArg())
+	}
+	return textInC(collated.GetArg())
 }
 
 // mayNameOutput reports whether an output may have the name of a column that it is not.

@@ -98,7 +98,7 @@ func (c code) functionFrame(function *catalog.Function) *frame {
 	f.plainSQL = function.Language == "sql"
 	f.AddIf(function.Language != "" && !f.plainSQL && !f.shadowsColumns, effect.Dynamic, effect.Undeclarable)
 	if function.Language == "" && function.Name == "triggered_change_notification" {
-		f.Refusal = errCompiledNotify
+		f.Err = errCompiledNotify
 	}
 	f.AddIf(function.Volatile, effect.ReachesVolatile)
 	f.ownSnapshots = function.Volatile

@@ -13,9 +13,15 @@ import (
 // PostgreSQL. PERFORM would change FOUND. One that this misses is refused when the function is called.
 func callNotify(p lexer.Phrase) string {
 	var text strings.Builder
-	copied := 0
+	copied, declaring := 0, false
 	for i := range p.Tokens {
-		if p.Word(i) != "notify" || !slices.Contains([]string{";", "begin", "then", "else", "loop"}, p.Word(i-1)) {
+		starts := slices.Contains([]string{";", "begin", "then", "else", "loop"}, p.Word(i-1))
+		if declaring {
+			declaring = p.Word(i) != "begin" || p.Word(i-1) != ";" && p.Word(i-1) != "declare"
+		} else {
+			declaring = p.Word(i) == "declare" && (starts || i == 0 || p.Word(i-1) == ">>" || p.Word(i-3) == "#")
+		}
+		if declaring || !starts || p.Word(i) != "notify" {
 			continue
 		}
 		last, payload := i+1, ""

@@ -54,7 +54,7 @@ func (co *Coordinator) commitChecked() error {
 	end := wire.Stay
 	// A failed statement must leave the savepoints standing, so it can't share a
 	// request with the commit then.
-	if len(tx.savepoints) == 0 && !co.carried.commitsApart() && !slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.joinsCommit(p) && p.shard != b.place.Shard }) {
+	if len(tx.savepoints) == 0 && !tx.prepares && !co.carried.commitsApart() && !slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.joinsCommit(p) && p.shard != b.place.Shard }) {
 		end = wire.Commit
 	}
 	together := b.pending() && end == wire.Commit
@@ -114,7 +114,7 @@ func (co *Coordinator) commitParts() error {
 	var output pgmsg.Answers
 	defer co.Out.PassNotices(&output)
 	switch {
-	case len(writers) > 1 || len(writers) == 1 && co.Locks.Held():
+	case len(writers) > 1 || len(writers) == 1 && (co.Locks.Held() || co.Tx.prepares):
 		return co.commitAcross(writers)
 	case len(writers) == 1:
 		return co.newExchange(writers[0], nil, wire.Commit, &output).run()

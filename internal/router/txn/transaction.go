@@ -106,6 +106,8 @@ type transaction struct {
 	catalog *catalog.Catalog
 	// keepsDDL says that no ROLLBACK TO has undone all of that.
 	keepsDDL bool
+	// prepares says that it commits in two phases even on one shard.
+	prepares bool
 }
 
 func (tx *transaction) Status() byte {
@@ -168,7 +170,7 @@ func (tx *transaction) Leave(shard int) {
 // ForgetDDL lets DDL that was not applied run again, if the transaction has done nothing else on any shard.
 func (tx *transaction) ForgetDDL() {
 	tx.LeaveAll()
-	tx.ddl, tx.keepsDDL, tx.ending = false, false, false
+	tx.ddl, tx.keepsDDL, tx.prepares, tx.ending = false, false, false, false
 }
 
 // leaveLostParts reports whether a command can run again, which it can't if more was lost than parts that it had opened.
@@ -378,6 +380,9 @@ func (tx *transaction) InBlockAwhile() (leave func()) {
 
 // Define notes that the transaction has changed the schema of a version.
 func (tx *transaction) Define(version uint64) { tx.ddl, tx.keepsDDL, tx.version = true, true, version }
+
+// PrepareAnyway follows code that may have run PostgreSQL's own NOTIFY, which no listener would hear. PostgreSQL refuses to prepare that.
+func (tx *transaction) PrepareAnyway() { tx.prepares = true }
 
 // KeepToPrimaries has it read no replica from now on.
 func (tx *transaction) KeepToPrimaries() { tx.onPrimaries = true }

@@ -34,6 +34,23 @@ UNION ALL
 SELECT format('copies could not tell the rows of the reference table %s apart by their text: give it a primary key of a plain type', relid::regclass)
 FROM zoneproof.placements JOIN pg_class c ON c.oid = relid WHERE CASE WHEN copied THEN zoneproof.prints_inexactly(reltype) AND zoneproof.exact_key(relid) IS NULL END;
 
+-- The users' policies and views, for a router to judge. Each has a statement that would define it, or else a materialized view's query.
+CREATE OR REPLACE FUNCTION zoneproof.stored_queries() RETURNS jsonb
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(jsonb_agg(found ORDER BY name), '[]') FROM (
+        SELECT format('the policy %I on %s', polname, polrelid::regclass), false,
+            concat(format('ALTER POLICY %I ON %s', polname, polrelid::regclass), ' USING (' || pg_get_expr(polqual, polrelid) || ')',
+                ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+        FROM pg_policy JOIN zoneproof.placements ON relid = polrelid WHERE (key IS NOT NULL OR copied) AND concat(polqual, polwithcheck) ~ '[{]SUBLINK'
+        UNION ALL
+        SELECT format('the view %s', oid::regclass), false, format('CREATE VIEW %s AS %s', oid::regclass, pg_get_viewdef(oid))
+        FROM pg_class JOIN zoneproof.relations ON relid = oid
+        WHERE pg_class.relkind = 'v' AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relid AND ev_action::text ~ '[{]AGGREF')
+        UNION ALL
+        SELECT format('REFRESH MATERIALIZED VIEW %s', oid::regclass), true, pg_get_viewdef(oid) FROM pg_class WHERE relkind = 'm'
+    ) AS found (name, materialized, sql)
+$$;
+
 -- Follows raise_count. The end of the DDL then checks and lists every object as one of several shards would.
 CREATE OR REPLACE FUNCTION zoneproof.admit_second(again boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
@@ -49,4 +66,4 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.forget_being_alone, zoneproof.admit_second FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.forget_being_alone, zoneproof.stored_queries, zoneproof.admit_second FROM PUBLIC;

@@ -52,11 +52,14 @@ func (s Runner) repeat(p *plan.Plan, at *txn.Place) error {
 	}
 	texts, err := s.Planner.Repeats(s.Scope(), pieces, len(at.Shards) == 1)
 	for i := 0; i < len(texts) && err == nil; i++ {
-		if err = s.repeatPiece(at, texts[i], pieces[i].Settings, session); pieces[i].Nested {
+		if err = s.runPiece(at, at.Shards[1:], texts[i], pieces[i].Settings, session); pieces[i].Nested {
 			err = reference.PastHandler(err, errHandlerOfDDL)
 		}
 	}
 	if err != nil {
+		return err
+	}
+	if err := s.storeFunctions(at, texts, session); err != nil {
 		return err
 	}
 	if err := s.conclude(p, at, strings.Join(texts, ";\n"), true); err != nil {
@@ -67,8 +70,38 @@ func (s Runner) repeat(p *plan.Plan, at *txn.Place) error {
 	return err
 }
 
-// repeatPiece runs one on every shard but 0, under the settings that it had there.
-func (s Runner) repeatPiece(at *txn.Place, sql string, had, session map[string]string) error {
+// writtenSQL takes some bodies. It gives each function as it now stands, since the code may have gone on to alter, rename or drop it.
+const writtenSQL = `SELECT pg_catalog.pg_get_functiondef(oid) FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.>=) 16384
+	AND prosrc OPERATOR(pg_catalog.=) ANY (ARRAY[%s]) AND pg_catalog.pg_has_role(proowner, 'USAGE') AND pg_catalog.has_schema_privilege(pronamespace, 'CREATE') ORDER BY oid`
+
+// storeFunctions gives the functions that code has made the form in which a statement would have stored them.
+func (s Runner) storeFunctions(at *txn.Place, texts []string, session map[string]string) error {
+	bodies, err := s.Planner.UnstoredBodies(s.Scope(), texts)
+	if bodies == nil {
+		return err
+	}
+	for i, body := range bodies {
+		bodies[i] = pgsql.Literal(body)
+	}
+	var written pgmsg.Answers
+	ask := wire.Step{Op: wire.Query, SQL: fmt.Sprintf(writtenSQL, strings.Join(bodies, ", "))}
+	if err := s.RunOn(0, txn.Request{Steps: []wire.Step{ask}, Sink: &written, Catalog: at.Catalog, Scope: wire.ManyShards}); err != nil {
+		return err
+	}
+	for _, row := range written.Rows() {
+		p, err := s.Planner.Prepare(s.Scope(), string(row[0]))
+		if err == nil && p.Definition != "" {
+			err = s.runPiece(at, at.Shards, p.Definition, map[string]string{"check_function_bodies": "off"}, session)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runPiece runs one under the settings that it had on shard 0.
+func (s Runner) runPiece(at *txn.Place, shards []int, sql string, had, session map[string]string) error {
 	steps := []wire.Step{definingStep(sql)}
 	for _, name := range slices.Sorted(maps.Keys(had)) {
 		if had[name] == session[name] {
@@ -82,7 +115,7 @@ func (s Runner) repeatPiece(at *txn.Place, sql string, had, session map[string]s
 		}
 		steps = slices.Concat(set(had[name]), steps, set(session[name]))
 	}
-	return s.Co.Run(txn.Fan{Shards: at.Shards[1:], Request: func(int) txn.Request {
+	return s.Co.Run(txn.Fan{Shards: shards, Request: func(int) txn.Request {
 		return txn.Request{Steps: steps, Sink: new(pgmsg.Answers), Catalog: at.Catalog, Basis: &at.Basis, Scope: wire.ManyShards, NeverIdle: s.LastStatement()}
 	}})
 }

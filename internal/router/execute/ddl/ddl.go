@@ -91,6 +91,9 @@ func (s Runner) spread(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 // conclude follows DDL that every shard has run. It reads the new catalog if the transaction goes on.
 func (s Runner) conclude(p *plan.Plan, at *txn.Place, sql string, goesOn bool) error {
 	s.Tx.Define(at.Catalog.Version)
+	if p.RunsUnreadCode() {
+		s.Tx.PrepareAnyway()
+	}
 	s.Changed()
 	if err := (agreement{Env: s.Env}).check(p, sql); err != nil || !goesOn {
 		return err

@@ -14,14 +14,20 @@ import (
 )
 
 // withOneTime returns the steps of DDL, changed so that its triggers, new columns and checks get one time on every shard.
+// A lone shard stores the same definitions, since it may get a second.
 func (s Runner) withOneTime(p *plan.Plan, at *txn.Place, steps []wire.Step) ([]wire.Step, error) {
+	written := steps[0].SQL
+	if p.Definition != "" {
+		steps = slices.Clone(steps)
+		steps[0].SQL = p.Definition
+	}
 	if len(at.Shards) < 2 {
 		var reads plan.Plan
-		reads.Effects.AddIf(naming.NamesStart(steps[0].SQL), effect.HidesStart)
+		reads.Effects.AddIf(naming.NamesStart(written), effect.HidesStart)
 		_, err := s.Co.OnOneClock(&reads, at.Site(), "")
 		return steps, err
 	}
-	validates := p.MayValidateTimes(steps[0].SQL, at.Catalog)
+	validates := p.MayValidateTimes(written, at.Catalog)
 	steps, err := s.withTimesWritten(p, at, steps)
 	if err != nil || !validates {
 		return steps, err
@@ -38,13 +44,10 @@ func (s Runner) withOneTime(p *plan.Plan, at *txn.Place, steps []wire.Step) ([]w
 }
 
 func (s Runner) withTimesWritten(p *plan.Plan, at *txn.Place, steps []wire.Step) ([]wire.Step, error) {
-	if p.Additions == nil && p.Definition == "" {
+	if p.Additions == nil {
 		return steps, nil
 	}
-	if steps = slices.Clone(steps); p.Definition != "" {
-		steps[0].SQL = p.Definition
-		return steps, nil
-	}
+	steps = slices.Clone(steps)
 	values, err := s.AskExactly(p.Additions.Ask, p.Additions.Count())
 	if err != nil {
 		return nil, merge.Unplaced(err)

@@ -36,7 +36,7 @@ type use struct {
 }
 
 // Refusals has a line for each use that would be refused, with the reason.
-func Refusals(c *catalog.Catalog) (lines []string) {
+func Refusals(c *catalog.Catalog, queries []Stored) (lines []string) {
 	away, _ := owners.New([]owners.Holding{{}, {Ranges: []owners.Range{owners.All}}}) // which is whole
 	j := judge{plan.New(1 << 20), c, away}
 	for _, u := range slices.Concat(usesOfTables(c), usesOfFunctions(c)) {
@@ -54,7 +54,7 @@ func Refusals(c *catalog.Catalog) (lines []string) {
 			}
 		}
 	}
-	return slices.Compact(lines)
+	return slices.Compact(slices.Concat(lines, j.ownClocks(), j.frozenViews(queries)))
 }
 
 func usesOfTables(c *catalog.Catalog) (uses []use) {
