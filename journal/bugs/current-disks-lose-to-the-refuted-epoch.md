@@ -18,8 +18,10 @@ the old disks begin an epoch of the lost one's number at the same place. Seats n
 
 A second way to lose a reachable disk's writes was to vouch for a short log beside a proven seat that lags, since those two are a quorum. The longest log then won only by a preference. A node now refuses that vouch, and names the other seat.
 
-**Still open,** from reading, and not staged. A lone current disk is passed over if the operator's router has itself been served by the old disks, since it then looks like a deposed primary's tail. Routers and seats of 0.4.0 refuse neither.
+**The third fix.** A lone current disk was still passed over if the operator's router had itself been served by the old disks, since it then looked like a deposed primary's tail.
+While a shard is refuted, that router now asks all the others for their sightings (`admin/sightings.go`). If one is silent, any WAL that the winner lacks may have been confirmed, and the vouch is refused until that disk is set aside.
+The seats could have kept the refuting sighting instead, but that takes a new format for their state and heartbeats. Routers and seats of 0.4.0 refuse no such vouch.
 
-**Cost.** A vouch first waits up to a second for the three seats' reports.
+**Cost.** A vouch first waits up to a second for the three seats' reports. On a refuted shard it waits up to one more for the routers, and so does `status`.
 
-**Tests.** `TestNoVouchLetsAnOldEpochOutrankCurrentDisks`, `TestNoVouchPassesOverALongerLog` and `TestCurrentDisksThatArePutBackWin`. An independent tester found that the former remedy passes it in 2 of 7 runs, since the third seat doesn't always store the refuted epoch. That tester's own four runs of the new remedy lost nothing.
+**Tests.** `TestNoVouchLetsAnOldEpochOutrankCurrentDisks`, `TestNoVouchPassesOverALongerLog`, `TestNoVouchPassesOverALoneCurrentDisk` and `TestCurrentDisksThatArePutBackWin`. An independent tester found that the former remedy passes it in 2 of 7 runs, since the third seat doesn't always store the refuted epoch. That tester's own four runs of the new remedy lost nothing.

@@ -48,8 +48,9 @@ func Vouch(ctx context.Context, f Fleet, role catalog.Acting, shard int, zoneNam
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
 	name, known := f.Topology().NodeName(shard, zone), f.Shard(shard)
-	evidence := health.Shard{Seen: known.Seen, Seats: inspectSeats(ctx, f, f.Topology(), shard, newClockSurvey())}
-	if why := evidence.Outranked(); why != "" {
+	evidence := []health.Shard{{Shard: shard, Seen: known.Seen, Seats: inspectSeats(ctx, f, f.Topology(), shard, newClockSurvey())}}
+	gatherSightings(ctx, f, evidence)
+	if why := evidence[0].Outranked(); why != "" {
 		return "", failure("55000", hintStatus, "%s takes no vouch, since %s", name, why)
 	}
 	answer, err := f.Call(ctx, shard, zone, wire.Call{Vouch: &wire.Vouch{Led: known.Epoch, After: known.Vouch, Seen: known.Seen}})
