@@ -1,4 +1,4 @@
-# A comment on a view's column stops a join (open)
+# A comment on a view's column stops a join
 
 **Found by** an independent tester of dumps and growth, in release 0.4.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `script_of_places` sends each comment's address from `pg_identify_object_as_address`. `replace_comments` reads it with `pg_get_object_address`, which takes only a table's columns.
 
-**Not fixed.** A cure is to send a column as its relation's address and its name.
+**Fix.** That function finds any relation's column if it is called a table's, so `replace_comments` calls it that.
 
-**Test.** `TestALoneShardsDefinitionsOutlastItsGrowth`, in its part "a comment on a view's column", is expected to fail.
+**Test.** `TestALoneShardsDefinitionsOutlastItsGrowth`, in its part "comments on columns of what is no table".

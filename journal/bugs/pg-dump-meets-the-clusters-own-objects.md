@@ -1,4 +1,4 @@
-# Stock `pg_dump` meets the cluster's own objects (open)
+# Stock `pg_dump` meets the cluster's own objects
 
 **Found by** an independent tester of dumps and growth, in release 0.4.0.
 
@@ -7,6 +7,6 @@ And every dump has the cluster's own `REVOKE` of some built-in functions. `zonep
 
 **Cause.** After a `FETCH` over a reference table, `rows_for_update` reads a view under the `restrict_nonsystem_relation_kind` that `pg_dump` has set. And `router/pgdump` hides the cluster's objects, but not its changes to privileges or its role's settings.
 
-**Not fixed.** The cures are to clear that setting in `rows_for_update`, and to hide the rest in `pgdump.HideOwn`. `zoneproof dump` has neither bug.
+**Fix.** `rows_for_update` clears that setting. `pgdump.HideOwn` gives the built-in objects' present privileges as their first ones, so `pg_dump` finds no difference, and it leaves out the settings of the cluster's own roles. A dump that 0.4.0 gave still has those lines: delete them.
 
-**Test.** `TestOpenBugsOfPlainSQL`, in its part "pg_dump", is expected to fail.
+**Test.** `TestAStockDumpHasOnlyWhatUsersMade`.

@@ -10,7 +10,6 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/mover"
 )
@@ -29,12 +28,16 @@ func TestALoneShardsDefinitionsOutlastItsGrowth(t *testing.T) {
 	cluster.StartShard()
 	join := func() error { return router.Join(t.Context(), 1, admin.Joining{MaxHold: "5s"}) }
 	testAJoinNamesDefinitions(t, cluster, join)
-	t.Run("a comment on a view's column", func(t *testing.T) {
-		c.must("CREATE VIEW described AS SELECT 1 AS n; COMMENT ON COLUMN described.n IS 'one'")
-		defer c.must("DROP VIEW described")
-		knownbug.Expect(t, "comment-on-a-views-column-stops-growth", join(), `unsupported object type "view column"`)
-	})
+	c.must(`CREATE VIEW described AS SELECT 1 AS n; CREATE MATERIALIZED VIEW described_once AS SELECT 1 AS n; CREATE TYPE described_pair AS (n int);
+		COMMENT ON COLUMN described.n IS 'one'; COMMENT ON COLUMN described_once.n IS 'two'; COMMENT ON COLUMN described_pair.n IS 'three'`)
 	require.NoError(t, join())
+	t.Run("comments on columns of what is no table", func(t *testing.T) {
+		beneath, err := devtest.ConnectBeneath(t.Context(), cluster.Primary(1))
+		require.NoError(t, err)
+		defer func() { _ = beneath.Close(t.Context()) }()
+		require.Equal(t, [][]string{{"one"}, {"two"}, {"three"}},
+			client{t, beneath}.must("SELECT col_description(oid, 1) FROM pg_class WHERE relname LIKE 'described%' ORDER BY relname"))
+	})
 	report, err := router.Move(t.Context(), "split(0, 1, max_hold => '5s')")
 	require.NoError(t, err)
 	move, err := router.Follow(t.Context(), report.Moves[0], func(mover.Status) {})

@@ -1,10 +1,7 @@
 package differential
 
 import (
-	"errors"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/terse"
 )
 
@@ -31,7 +27,6 @@ func TestOpenBugsOfPlainSQL(t *testing.T) {
 		"a snapshot that begins with COPY":  testCopyBeginsASnapshot,
 		"the most parameters":               testTheMostParameters,
 		"pg-boss's options":                 testOptionsOfPGBoss,
-		"pg_dump":                           testStockDumps,
 	})
 }
 
@@ -144,20 +139,3 @@ func testOptionsOfPGBoss(t *testing.T, s servers) {
 	})
 }
 
-func testStockDumps(t *testing.T, s servers) {
-	connect(t, s.URL(0)).must("CREATE TABLE halls (id int PRIMARY KEY); SELECT zoneproof.reference_table('halls'); INSERT INTO halls VALUES (1)")
-	dump := func(t *testing.T, args ...string) (string, error) {
-		output, err := exec.CommandContext(t.Context(), filepath.Join(pgtest.Bin(t), "pg_dump"), append(args, s.URL(0))...).CombinedOutput()
-		return string(output), err
-	}
-	t.Run("with inserts", func(t *testing.T) {
-		output, err := dump(t, "--inserts", "--table=halls", "--file", filepath.Join(t.TempDir(), "dump"))
-		knownbug.Expect(t, "pg-dump-meets-the-clusters-own-objects", terse.Choose(err == nil, nil, errors.New(output)), "access to non-system view")
-	})
-	t.Run("of the schema", func(t *testing.T) {
-		output, err := dump(t, "--schema-only")
-		require.NoError(t, err, output)
-		revokes := strings.Contains(output, "REVOKE ALL ON FUNCTION pg_catalog.")
-		knownbug.Expect(t, "pg-dump-meets-the-clusters-own-objects", terse.Choose(revokes, errors.New("it revokes built-in functions"), nil), "revokes")
-	})
-}

@@ -31,6 +31,14 @@ var queries = []struct{ start, part, replacement string }{
 		"WHERE t.tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = " + ownSchema + ") AND ",
 	},
 	{listsIndexes, " AND i.indisready ", " AND i.indisready AND t.relname !~ '^zoneproof_moving_' "},
+	// It writes how privileges differ from the first ones, and only a shard changes those of built-in functions and views.
+	{
+		"SELECT objoid, classoid, objsubid, privtype, initprivs FROM pg_init_privs", "FROM pg_init_privs",
+		`FROM (SELECT * FROM pg_init_privs WHERE objoid >= 16384 OR objsubid <> 0 OR classoid NOT IN ('pg_proc'::regclass, 'pg_class'::regclass)
+			UNION ALL SELECT oid, tableoid, 0, 'i', proacl FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
+			UNION ALL SELECT oid, tableoid, 0, 'i', relacl FROM pg_class WHERE oid < 16384 AND relacl IS NOT NULL) AS first_privileges`,
+	},
+	{"SELECT rolname, unnest(setconfig) FROM pg_db_role_setting s, pg_roles r ", " WHERE ", " WHERE rolname !~ '^zoneproof_' AND "},
 	// Users can make neither of these.
 	{"SELECT e.tableoid, e.oid, evtname, ", "FROM pg_event_trigger e", "FROM pg_event_trigger e WHERE false"},
 	{"SELECT p.tableoid, p.oid, p.pubname, ", "FROM pg_publication p", "FROM pg_publication p WHERE false"},

@@ -19,7 +19,7 @@ RETURN EXISTS (
 -- The rows of such tables that this transaction may hold FOR UPDATE. No pid is known for a subtransaction.
 -- Its own are younger than itself, and one that is still open holds a lock on its id.
 CREATE OR REPLACE FUNCTION zoneproof.rows_for_update() RETURNS TABLE (target text, addresses tid[])
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' BEGIN ATOMIC
     WITH used AS MATERIALIZED (
         SELECT DISTINCT name::text FROM zoneproof.locked WHERE copied AND mode IN ('RowShareLock', 'RowExclusiveLock')
             AND zoneproof.is_referred(relid))

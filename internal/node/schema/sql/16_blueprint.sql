@@ -92,7 +92,8 @@ BEGIN
     WITH given AS (
         SELECT objid, classid, objsubid, description, relisshared
         FROM json_to_recordset(comments) AS (type text, object_names text[], object_args text[], description text),
-            pg_get_object_address(type, object_names, object_args) JOIN pg_class ON oid = classid),
+            -- That function takes any relation's column, but only under this name.
+            pg_get_object_address(CASE WHEN type LIKE '% column' THEN 'table column' ELSE type END, object_names, object_args) JOIN pg_class ON oid = classid),
     shared AS (INSERT INTO pg_shdescription SELECT objid, classid, description FROM given WHERE relisshared)
     INSERT INTO pg_description SELECT objid, classid, objsubid, description FROM given WHERE NOT relisshared;
 END $$;
