@@ -92,7 +92,7 @@ func TestAPrimaryWithNoSlotRefusesATangle(t *testing.T) {
 	n := startTangler(t)
 	n.ddl("CREATE INDEX ON notes (rank(k))")
 	n.awaitJudge()
-	n.value("SELECT pg_drop_replication_slot('undecoded')")
+	n.value("SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots")
 	n.requireTangleRefused(n.begin().send(wire.Commit, write(upsertNote)))
 	n.must(write("INSERT INTO notes VALUES (2)"))
 }
