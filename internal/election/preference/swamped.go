@@ -21,16 +21,18 @@ func (a *Advisor) relief() Seat {
 	if !a.leads() || a.comparable() || a.fitness.Usual.strain() <= mostWelcome {
 		return nobody
 	}
-	return a.bestFollower(func(seat Seat) bool {
-		f := a.fitnessOf(seat)
-		return f.known() && !f.Streamless && !f.Unscrubbed && a.loadWith(seat) < min(a.fitness.Usual.share(0)-roomierBy, mostBearable)
-	})
+	return a.bestFollower(func(seat Seat) bool { return a.obstacle(seat) == "" && a.wouldRelieve(seat) })
+}
+
+func (a *Advisor) wouldRelieve(seat Seat) bool {
+	return a.loadWith(seat) < min(a.fitness.Usual.share(0)-roomierBy, mostBearable)
 }
 
 // noteQueue follows each reading.
 func (a *Advisor) noteQueue(r *Readings) {
 	const reliefFactor = 2
 	v := &a.verdict
+	v.behind = min(accrue(v.behind, r.Elapsed, a.leads() && r.Queued >= longQueue && a.fitness.Load.isFull()), backlogTime)
 	switch {
 	case !a.leads():
 		v.swamped = 0

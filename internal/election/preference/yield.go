@@ -37,6 +37,8 @@ type verdict struct {
 	convicted time.Duration
 	// swamped is how long it has fallen behind with a seat away.
 	swamped time.Duration
+	// behind is how long it has done so on full cores, whatever its peers' state, and starved how long it has been that.
+	behind, starved time.Duration
 	// strained says that its cores were full, or its links lossy, at some time since the evidence began.
 	strained bool
 	// full is how long its cores have been, and sheltering how much longer a lost peer explains that.
@@ -82,6 +84,7 @@ func (a *Advisor) weigh(elapsed time.Duration) {
 func (a *Advisor) noteCores(elapsed time.Duration) {
 	const fullShare, reliefFactor = 0.9, 4
 	v := &a.verdict
+	v.starved = min(accrue(v.starved, elapsed, a.isStarved()), probation)
 	v.sheltering = max(v.sheltering-elapsed, 0)
 	for _, seat := range a.self.Peers() {
 		if a.election.Peer(seat).Gone && a.fitnessOf(seat).known() {
@@ -138,11 +141,14 @@ func (a *Advisor) comparable() bool {
 
 // Accused says that there is some evidence of this seat's slowness.
 func (a *Advisor) Accused() bool {
-	return a.verdict.against != [seats]time.Duration{} || a.verdict.swamped > 0
+	return a.verdict.against != [seats]time.Duration{} || a.verdict.swamped > 0 || a.verdict.starved > 0
 }
 
 // Acquit drops that evidence.
-func (a *Advisor) Acquit() { a.verdict.against, a.verdict.swamped = [seats]time.Duration{}, 0 }
+func (a *Advisor) Acquit() {
+	v := &a.verdict
+	v.against, v.swamped, v.starved = [seats]time.Duration{}, 0, 0
+}
 
 // Slow says that another seat would serve clearly better, and for which reason.
 func (a *Advisor) Slow() (machine, links bool) {
@@ -153,7 +159,7 @@ func (a *Advisor) Slow() (machine, links bool) {
 // ShortOfCores says that waiting for them is a large part of this seat's delay. That lengthens its round trips too.
 func (a *Advisor) ShortOfCores() bool {
 	own := a.delayOf(a.self)
-	return 4*(own.machine-a.fitness.Flush) > own.total() || a.verdict.swamped > 0 || a.fitness.Usual.withheld() > deprivedBy
+	return 4*(own.machine-a.fitness.Flush) > own.total() || a.verdict.swamped > 0 || a.verdict.starved > 0 || a.fitness.Usual.withheld() > deprivedBy
 }
 
 // Hears says that a peer is alive.
@@ -165,6 +171,9 @@ func (a *Advisor) IsSlow(peer Seat) bool { return a.fitnessOf(peer).Slow }
 // Successor returns the seat to which a slow or sick leader should yield now,
 // whatever is under way, or Nobody.
 func (a *Advisor) Successor() Seat {
+	if seat := a.feeder(); seat != nobody {
+		return seat
+	}
 	if seat := a.reliever(); seat != nobody {
 		return seat
 	}
@@ -208,7 +217,7 @@ func (a *Advisor) canTakeOver(seat Seat) bool {
 // Yielded follows a handover. If slowness follows the shard wherever it goes,
 // the records stop it once it has tried each seat.
 func (a *Advisor) Yielded() {
-	if v := &a.verdict; v.slow || v.swamped >= swampedAfter {
+	if v := &a.verdict; v.slow || v.swamped >= swampedAfter || v.starved >= leastStarved {
 		v.record, v.strikes, v.since = a.fitness.ownWait()+a.burden().network, min(v.strikes+1, maxStrikes), 0
 		a.fitness.Record = v.record
 	}

@@ -37,6 +37,7 @@ const movePause = 10 * time.Second
 type leaving struct {
 	yielding, moving bool
 	nextMove         time.Time
+	excuses          excuses
 	// overtaken ends when a yield takes the place of the planned failovers. It is nil until there is one.
 	overtaken context.Context
 	overtake  context.CancelFunc

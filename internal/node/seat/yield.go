@@ -26,6 +26,7 @@ func (s *Seat) considerYielding() {
 	}
 	if successor == election.Nobody || p.serving.Err() != nil {
 		s.considerServing()
+		s.explainStay(p, s.machine.Advisor().WhyStay(s.names))
 		return
 	}
 	handover := handoverError{successor: successor, patience: yieldPatience}
@@ -37,7 +38,8 @@ func (s *Seat) considerYielding() {
 	if s.wouldDesert(successor) || !p.leaving.yield() {
 		return
 	}
-	s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Advisor().Delays(s.names))
+	s.log.Warn("giving up the lead", "why", s.machine.Advisor().WhyYield(), "to", s.names[successor],
+		"delays", s.machine.Advisor().Delays(s.names), "machines", s.machine.Advisor().Loads(s.names))
 	if s.machine.Advisor().ShortOfCores() {
 		go s.yieldDrained(p, handover)
 	} else {
@@ -98,4 +100,29 @@ func (s *Seat) considerServing() {
 		s.log.Warn("serving from doubted data, since no replica can take over")
 		p.withheld = false
 	}
+}
+
+// explainStay logs why a primary that is short of cores keeps the lead, if it is. The caller holds mu.
+func (s *Seat) explainStay(p *primary, why string) {
+	if !p.leaving.yielding && p.leaving.excuses.due(why, time.Now()) {
+		s.log.Info("keeping the lead, though short of cores", "why", why, "machines", s.machine.Advisor().Loads(s.names))
+	}
+}
+
+// excuses spaces out those lines: the pause doubles with each, and starts afresh once the shortage has been over for as long as the longest.
+type excuses struct {
+	last  time.Time
+	pause time.Duration
+}
+
+func (e *excuses) due(why string, now time.Time) bool {
+	const first, longest = 250 * time.Millisecond, time.Minute
+	since := now.Sub(e.last)
+	if why == "" || since < e.pause {
+		return false
+	}
+	if e.last, e.pause = now, min(2*e.pause, longest); since > 2*longest {
+		e.pause = first
+	}
+	return true
 }
