@@ -55,6 +55,8 @@ type LinkReadings struct {
 	Sent, Lost int
 	// Skew is how far the peer's clock is known to be from this seat's, as a multiple of what is tolerated.
 	Skew float64
+	// ZoneLost is the routers' verdict. On full cores the peer's own silence takes a second to count.
+	ZoneLost bool
 }
 
 // Load is how a seat's machine is used, in cores.
@@ -163,11 +165,13 @@ type linkGauge struct {
 	roundTrips, losses window
 	ticks, sent, lost  int // of the count that is under way
 	// mislaid are the packets that seemed lost at the last tick. Most were only late, and the peer says so within this one.
-	mislaid int
+	mislaid  int
+	zoneLost bool
 }
 
 func (g *linkGauge) add(r LinkReadings) {
 	g.roundTrips.add(r.RoundTrip)
+	g.zoneLost = r.ZoneLost
 	g.ticks, g.sent = g.ticks+1, g.sent+r.Sent
 	g.lost, g.mislaid = g.lost+g.mislaid+min(r.Lost, 0), max(r.Lost, 0)
 	if g.ticks == lossTicks {

@@ -10,7 +10,7 @@ import (
 // obstacle says why a leader that is short of cores can't give the shard to a peer, or is empty.
 func (a *Advisor) obstacle(seat Seat) string {
 	switch f := a.fitnessOf(seat); {
-	case !a.election.Peer(seat).Alive:
+	case !a.Hears(seat):
 		return "is away"
 	case !a.election.Peer(seat).Ready || !f.known():
 		return "is not following yet"

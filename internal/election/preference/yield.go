@@ -162,8 +162,16 @@ func (a *Advisor) ShortOfCores() bool {
 	return 4*(own.machine-a.fitness.Flush) > own.total() || a.verdict.swamped > 0 || a.verdict.starved > 0 || a.fitness.Usual.withheld() > deprivedBy
 }
 
-// Hears says that a peer is alive.
-func (a *Advisor) Hears(peer Seat) bool { return a.election.Peer(peer).Alive }
+// Hears says that a peer is alive, and that routers have not found its zone lost.
+func (a *Advisor) Hears(peer Seat) bool {
+	return a.election.Peer(peer).Alive && !a.gauges.links[peer].zoneLost
+}
+
+// IsOnlyFollower says that the third seat could not acknowledge a peer's writes, if that one led.
+func (a *Advisor) IsOnlyFollower(peer Seat) bool {
+	third := seats - a.self - peer
+	return !a.Hears(third) || !a.election.Peer(third).Ready
+}
 
 // IsSlow says that a peer has found itself slow.
 func (a *Advisor) IsSlow(peer Seat) bool { return a.fitnessOf(peer).Slow }
@@ -211,7 +219,7 @@ func (a *Advisor) streamOutlivesHandover() bool {
 
 func (a *Advisor) canTakeOver(seat Seat) bool {
 	f := a.fitnessOf(seat)
-	return a.election.Peer(seat).Ready && !f.Behind && !f.Sick
+	return a.Hears(seat) && a.election.Peer(seat).Ready && !f.Behind && !f.Sick
 }
 
 // Yielded follows a handover. If slowness follows the shard wherever it goes,

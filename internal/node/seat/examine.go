@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/node/seat/runner"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/pulse"
+	"zoneproof/internal/topology"
 )
 
 // examine gives the machine a tick's readings. The caller holds mu.
@@ -20,6 +21,9 @@ func (s *Seat) examine(late time.Duration) {
 	r.Elapsed, r.Late, r.Staleness = election.TickInterval+s.rest.slack(), max(late, 0), never
 	if s.replica != nil {
 		r.Staleness, _ = s.replica.staleness()
+	}
+	for _, peer := range s.self.Peers() {
+		r.Links[peer].ZoneLost = s.primary != nil && s.routers.IsLost(topology.Zone(peer))
 	}
 	s.machine.Advisor().Examine(r)
 	accused := s.machine.Advisor().Accused()

@@ -67,6 +67,11 @@ func (h halter) hasUnsentWAL(peer election.Seat) bool {
 	return unsent && err == nil // waiting mends no disk
 }
 
+// isLevel says that the successor has all the WAL that is in the log's files now.
+func (h halter) isLevel() bool {
+	return h.seat.hasAllWAL(h.primary, h.successor()) && !h.hasUnsentWAL(h.successor())
+}
+
 // awaitSuccessor reports whether it came to hold all of this seat's WAL before ctx ended.
 func (h halter) awaitSuccessor(ctx context.Context) bool {
 	for !h.seat.hasAllWAL(h.primary, h.successor()) {

@@ -35,9 +35,9 @@ const movePause = 10 * time.Second
 
 // leaving is what a primary has under way to give up the lead. The seat's mu guards it.
 type leaving struct {
-	yielding, moving bool
-	nextMove         time.Time
-	excuses          excuses
+	yielding, moving    bool
+	nextMove, nextYield time.Time
+	excuses             excuses
 	// overtaken ends when a yield takes the place of the planned failovers. It is nil until there is one.
 	overtaken context.Context
 	overtake  context.CancelFunc

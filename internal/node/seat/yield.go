@@ -1,10 +1,13 @@
 package seat
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 )
 
@@ -14,6 +17,9 @@ const yieldPatience = 300 * time.Millisecond
 
 // stillPatience is how long that one tries to bring PostgreSQL to rest, and then to give the last of its WAL.
 const stillPatience = time.Second
+
+// yieldPause follows a yield that has held the shard in vain. It outlasts that hold's backlog.
+const yieldPause = 3 * time.Second
 
 // takeoverPatience is how long a replica gets to take over from a leader whose data is damaged or doubted.
 const takeoverPatience = time.Minute
@@ -35,7 +41,7 @@ func (s *Seat) considerYielding() {
 		p.giveWay(handover)
 		return
 	}
-	if s.wouldDesert(successor) || !p.leaving.yield() {
+	if s.wouldDesert(successor) || time.Now().Before(p.leaving.nextYield) || !p.leaving.yield() {
 		return
 	}
 	s.log.Warn("giving up the lead", "why", s.machine.Advisor().WhyYield(), "to", s.names[successor],
@@ -61,18 +67,56 @@ func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 	p.gate.Hurry(true)
 	defer p.gate.Hurry(false)
 	go func() { _ = p.server.CancelVacuums(p.serving) }() // one that goes on costs only that rewind
-	impatience := time.AfterFunc(yieldPatience, s.routers.AbortAll)
-	resume, err := within(stillPatience, s.routers.Drain)(p.serving)
-	if impatience.Stop(); err == nil {
+	resume, err := bringToRest(p.serving, s.routers)
+	if err == nil {
 		defer resume()
 		handover.still, handover.patience = true, stillPatience
 	}
-	if err := s.requireAlive(handover.successor); err != nil {
-		s.log.Info("the lead stays for now", "err", err)
-		s.change(func() { p.leaving.yielding = false })
-		return
+	h := halter{seat: s, primary: p, successor: func() election.Seat { return handover.successor }}
+	if err := requireSmooth(p.serving, s.isOnlyFollower(handover.successor), err, h.isLevel); err != nil {
+		s.stay(p, err, yieldPause)
+	} else if err := s.requireAlive(handover.successor); err != nil {
+		s.stay(p, err, 0)
+	} else {
+		s.giveWayHeld(p, handover)
 	}
-	s.giveWayHeld(p, handover)
+}
+
+// bringToRest is a drain that ends the transactions which outlast yieldPatience.
+func bringToRest(ctx context.Context, routers Routers) (resume func(), _ error) {
+	defer time.AfterFunc(yieldPatience, routers.AbortAll).Stop()
+	return within(stillPatience, routers.Drain)(ctx)
+}
+
+var errNotLevel = errors.New("its only partner does not have all of its WAL")
+
+// requireSmooth calls off a yield to the only follower, unless the drain has succeeded and that seat soon has all the WAL. With one record
+// less it could not win, and the shard would stand still until this seat had restarted and won again. Until the epoch ends, to stay costs only the hold.
+func requireSmooth(ctx context.Context, onlyFollower bool, drain error, isLevel func() bool) error {
+	const poll = 2 * time.Millisecond
+	if !onlyFollower {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, yieldPatience)
+	defer cancel()
+	for drain == nil && !isLevel() {
+		if !chans.Sleep(ctx, poll) {
+			return errNotLevel
+		}
+	}
+	return drain
+}
+
+// stay calls a yield off, and allows no other for a while.
+func (s *Seat) stay(p *primary, why error, pause time.Duration) {
+	s.log.Info("the lead stays for now", "err", why)
+	s.change(func() { p.leaving.yielding, p.leaving.nextYield = false, time.Now().Add(pause) })
+}
+
+func (s *Seat) isOnlyFollower(peer election.Seat) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.machine.Advisor().IsOnlyFollower(peer)
 }
 
 // requireAlive follows a drain, during which the successor's zone may have been lost.
