@@ -166,7 +166,7 @@ func (i *Instance) requireStopped() error {
 	if i.Deferral.Running() {
 		return errors.New("the data is being inspected")
 	}
-	if i.server == nil {
+	if i.server == nil || i.server.condemned.Load() {
 		return nil
 	}
 	select {

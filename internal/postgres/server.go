@@ -29,6 +29,8 @@ type Server struct {
 	done     chan struct{}
 	logged   atomic.Int64 // see NoteLogged
 	promoted atomic.Bool
+	// condemned says that its processes will never run again, though they may still exist.
+	condemned atomic.Bool
 	// adopted is the start of a record. This run has begun the restartpoint of the last checkpoint up to there, or of a later one.
 	adopted atomic.Uint64
 	// checks counts the calls of Damaged, and refusals its logins in a row that have met a fault.
@@ -73,8 +75,11 @@ func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, e
 	if err := i.prepareRecovery(ctx); err != nil {
 		return nil, err
 	}
-	if err := i.Data.ClearTornMaps(ctx); err != nil {
-		i.ws.Log().Warn("cannot clear the torn pages of maps", "err", err)
+	// A condemned run was in the middle of no write, and a shard may be waiting.
+	if untorn := i.server != nil && i.server.condemned.Load() && !i.Data.HasBackupLabel(); !untorn {
+		if err := i.Data.ClearTornMaps(ctx); err != nil {
+			i.ws.Log().Warn("cannot clear the torn pages of maps", "err", err)
+		}
 	}
 	required, err := i.Data.RequiredLimits()
 	if err = errors.Join(err, i.Data.RequireOwnWAL(), i.ws.WriteFile(standbyFile, "")); err != nil {
@@ -186,6 +191,19 @@ func (s *Server) Kill() {
 	s.process.Kill()
 	<-s.done
 }
+
+// Condemn is Kill for a machine that is short of CPU. It returns once no process can run again, and leaves their exits
+// until after a respite. The run counts as stopped meanwhile, but the next one is held until they are gone.
+func (s *Server) Condemn(respite time.Duration) {
+	if s.instance.ws.Condemn(s.process, respite) {
+		s.condemned.Store(true)
+	} else {
+		s.Kill()
+	}
+}
+
+// Hurry ends such a hold on this run as soon as it can. It doesn't wait.
+func (s *Server) Hurry() { s.process.Hurry() }
 
 // Freeze stops every process of this run, until they are thawed or killed.
 func (s *Server) Freeze() (thaw func()) { return s.process.Freeze() }

@@ -55,7 +55,7 @@ type LinkReadings struct {
 	Sent, Lost int
 	// Skew is how far the peer's clock is known to be from this seat's, as a multiple of what is tolerated.
 	Skew float64
-	// ZoneLost is the routers' verdict. On full cores the peer's own silence takes a second to count.
+	// ZoneLost says that routers have found that since the peer was last heard. On full cores its silence takes up to 2 s to count.
 	ZoneLost bool
 }
 

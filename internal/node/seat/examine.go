@@ -12,7 +12,6 @@ import (
 	"zoneproof/internal/node/seat/runner"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/pulse"
-	"zoneproof/internal/topology"
 )
 
 // examine gives the machine a tick's readings. The caller holds mu.
@@ -23,7 +22,7 @@ func (s *Seat) examine(late time.Duration) {
 		r.Staleness, _ = s.replica.staleness()
 	}
 	for _, peer := range s.self.Peers() {
-		r.Links[peer].ZoneLost = s.primary != nil && s.routers.IsLost(topology.Zone(peer))
+		r.Links[peer].ZoneLost = s.zoneCheck.lost[peer].After(s.heartbeats.heard[peer].at)
 	}
 	s.machine.Advisor().Examine(r)
 	accused := s.machine.Advisor().Accused()

@@ -22,6 +22,7 @@ const longReplay = 16 << 20
 // It fails only if the seat must settle again. After a failed sync, say, the log's files may show more than the disk has.
 func (s *Seat) standIn(ctx context.Context, task election.Task, receiver *relay.Receiver) error {
 	running, data := s.runner.Current(), s.postgres.Data
+	defer running.Hurry() // only PostgreSQL can take WAL from then on
 	s.mu.Lock()
 	fork, current := s.machine.Fork(), s.output.Task == task
 	s.mu.Unlock()

@@ -29,6 +29,8 @@ const (
 	allowance = 20 * time.Millisecond
 	// A replica that freezes would hold up the shutdown for ever.
 	handoverPatience = 2 * time.Second
+	// respite leaves a starved seat's cores to its successor's backlog, before PostgreSQL restarts.
+	respite = time.Second
 )
 
 var errStillOpen = errors.New("a transaction is still open")
@@ -38,6 +40,8 @@ type handoverError struct {
 	successor election.Seat
 	// still says that nothing writes any more: transactions have ended. A vacuum that does costs a rewind.
 	still bool
+	// starved says that the seat is short of cores, and so should vote and store WAL before it spends any on PostgreSQL.
+	starved bool
 	// patience is how long the successor may take to get the last of the WAL.
 	patience time.Duration
 }
@@ -114,7 +118,7 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 		return err
 	}
 	s.step(func(m *election.Machine) { m.Advisor().Chose(plan.successor, plan.asked) })
-	s.giveWayHeld(p, handoverError{plan.successor, prepared || plan.pressing, handoverPatience})
+	s.giveWayHeld(p, handoverError{successor: plan.successor, still: prepared || plan.pressing, starved: plan.pressing, patience: handoverPatience})
 	return nil
 }
 
@@ -212,7 +216,9 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 	}()
 	h := halter{seat: s, primary: p, successor: successor}
 	if handover.still && h.halt(feeding, h.awaitWhileStill) {
-		resign()
+		if resign(); handover.starved {
+			s.runner.Condemn(respite)
+		}
 		s.runner.Kill()
 		return nil
 	}

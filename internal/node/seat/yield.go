@@ -70,7 +70,7 @@ func (s *Seat) yieldDrained(p *primary, handover handoverError) {
 	resume, err := bringToRest(p.serving, s.routers)
 	if err == nil {
 		defer resume()
-		handover.still, handover.patience = true, stillPatience
+		handover.still, handover.starved, handover.patience = true, true, stillPatience
 	}
 	h := halter{seat: s, primary: p, successor: func() election.Seat { return handover.successor }}
 	if err := requireSmooth(p.serving, s.isOnlyFollower(handover.successor), err, h.isLevel); err != nil {

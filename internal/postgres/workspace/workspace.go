@@ -12,6 +12,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,8 @@ type Workspace struct {
 	owner *syscall.Credential // nil unless this process is root
 	label string              // on the command line of each long-lived process
 	log   *slog.Logger
+	// condemned is the last program that was, until the next one is spawned.
+	condemned atomic.Pointer[Process]
 }
 
 // Open creates the folder if need be, locks it, and ends the processes

@@ -180,6 +180,11 @@ func (s *Runner) ExplainExit() error {
 // Kill returns once the run, if there is one, is gone.
 func (s *Runner) Kill() { _ = s.endRun(func(r *Run) error { r.Kill(); return nil }) }
 
+// Condemn returns once the run can write no more. The next one's processes start only after a respite, or once it is hurried.
+func (s *Runner) Condemn(respite time.Duration) {
+	_ = s.endRun(func(r *Run) error { r.Condemn(respite); return nil })
+}
+
 // Stop shuts PostgreSQL down cleanly, or kills it if ctx ends first.
 func (s *Runner) Stop(ctx context.Context) error {
 	return s.endRun(func(r *Run) error { return r.Stop(ctx) })
