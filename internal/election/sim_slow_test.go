@@ -42,6 +42,8 @@ type handicap struct {
 	queued   int // if that has left more than a few waiting
 	// mislaid packets seem lost at the next tick, and turn up at the one after.
 	mislaid int
+	// reported says that its peers have the routers' verdict against its zone.
+	reported bool
 	// ahead is the error of its clock.
 	ahead millis
 }
@@ -115,7 +117,7 @@ func (n *node) examine() {
 	for _, seat := range n.seat.Peers() {
 		link := &r.Links[seat]
 		link.RoundTrip, link.Sent = n.meters.roundTrips[seat].duration(), 1
-		link.Lost = n.mislaid
+		link.Lost, link.ZoneLost = n.mislaid, n.seats[seat].reported
 		link.Skew = clocks.Tolerances((n.seats[seat].ahead - n.ahead).duration())
 		if n.machine.Advisor().Lossy() {
 			link.Sent += probesPerTick

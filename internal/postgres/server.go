@@ -194,8 +194,9 @@ func (s *Server) Kill() {
 
 // Condemn is Kill for a machine that is short of CPU. It returns once no process can run again, and leaves their exits
 // until after a respite. The run counts as stopped meanwhile, but the next one is held until they are gone.
-func (s *Server) Condemn(respite time.Duration) {
-	if s.instance.ws.Condemn(s.process, respite) {
+// If ctx ends first, it is Kill.
+func (s *Server) Condemn(ctx context.Context, respite time.Duration) {
+	if s.instance.ws.Condemn(ctx, s.process, respite) {
 		s.condemned.Store(true)
 	} else {
 		s.Kill()

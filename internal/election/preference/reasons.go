@@ -30,13 +30,14 @@ func (a *Advisor) obstacle(seat Seat) string {
 
 // WhyYield follows a Successor.
 func (a *Advisor) WhyYield() string {
+	const better = "another seat would serve clearly better"
 	switch {
 	case a.feeder() != nobody:
-		return "its machine is full, and its host withholds much more CPU than that seat's"
+		return better + ": this machine is full, and its host withholds much more CPU"
 	case a.reliever() != nobody:
-		return "it is falling behind on full cores, and its only partner has room"
+		return better + ": this one is falling behind on full cores, and its only partner has room"
 	}
-	return "another seat would serve clearly better"
+	return better
 }
 
 // WhyStay says what keeps a leader that is starved, or falling behind on full cores, from each peer. It is empty for any other seat.
@@ -49,7 +50,7 @@ func (a *Advisor) WhyStay(names [seats]string) string {
 		why := a.obstacle(seat)
 		switch {
 		case why != "":
-		case a.isStarved() && a.wouldFeed(seat) || a.wouldRelieve(seat):
+		case a.isStarved() && a.wouldFeed(seat) || a.verdict.behind > 0 && a.wouldRelieve(seat):
 			why = "has room, but this may be a burst, or another shard's turn"
 		default:
 			why = "would be no quicker"

@@ -23,16 +23,21 @@ func (a *Advisor) isStarved() bool {
 	return a.leads() && here.isFull() && here.withheld() > deprivedBy && float64(here.Own) > leastPart*here.work()
 }
 
+// withheldFrom takes the worse of a peer's readings, or trouble that comes to both would at first look like this seat's.
+func (a *Advisor) withheldFrom(seat Seat) float64 {
+	f := a.fitnessOf(seat)
+	return max(f.Load.withheld(), f.Usual.withheld())
+}
+
 // speedup is how many times as quick a peer's cores are as this seat's.
 func (a *Advisor) speedup(seat Seat) float64 {
-	return (1 - a.fitnessOf(seat).Usual.withheld()) / (1 - a.fitness.Load.withheld())
+	return (1 - a.withheldFrom(seat)) / (1 - a.fitness.Load.withheld())
 }
 
 // wouldFeed says that a peer's machine gets clearly more of its CPU, and has room. The shard may fill that
 // room, if it would still run clearly quicker there. A machine that is full already may be asked for any amount.
 func (a *Advisor) wouldFeed(seat Seat) bool {
-	there := a.fitnessOf(seat).Usual
-	return a.fitness.Load.withheld() > there.withheld()+deprivedBy && there.share(0) < mostBearable &&
+	return a.fitness.Load.withheld() > a.withheldFrom(seat)+deprivedBy && a.fitnessOf(seat).Usual.share(0) < mostBearable &&
 		a.loadWith(seat) < max(mostBearable, a.speedup(seat)/leastSpeedup)
 }
 

@@ -29,8 +29,6 @@ const (
 	allowance = 20 * time.Millisecond
 	// A replica that freezes would hold up the shutdown for ever.
 	handoverPatience = 2 * time.Second
-	// respite leaves a starved seat's cores to its successor's backlog, before PostgreSQL restarts.
-	respite = time.Second
 )
 
 var errStillOpen = errors.New("a transaction is still open")
@@ -217,9 +215,10 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 	h := halter{seat: s, primary: p, successor: successor}
 	if handover.still && h.halt(feeding, h.awaitWhileStill) {
 		if resign(); handover.starved {
-			s.runner.Condemn(respite)
+			s.runner.Condemn(context.WithoutCancel(ctx))
+		} else {
+			s.runner.Kill()
 		}
-		s.runner.Kill()
 		return nil
 	}
 	go func() {

@@ -1,6 +1,7 @@
 package workspace
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -20,50 +21,55 @@ import (
 // A stopped process is in no system call. A fatal signal stays pending while it is stopped, and is
 // taken before its next instruction. So one that has both can never write again, whoever continues it.
 
-const (
-	// fatalSignal dumps no core, and PostgreSQL has no use for it.
-	fatalSignal = syscall.SIGVTALRM
-	// stopPatience is how long a program's processes may take to stop.
-	stopPatience = 250 * time.Millisecond
-)
+// fatalSignal dumps no core, and PostgreSQL has no use for it.
+const fatalSignal = syscall.SIGVTALRM
 
-// Condemn reports whether it has made sure that neither a program nor its children will run again. They are then killed after a
-// respite, one at a time, and the workspace's next program is held until they have freed their memory. Otherwise the caller must kill it.
-func (w *Workspace) Condemn(p *Process, respite time.Duration) bool {
-	if !p.launch() {
-		return false
-	}
-	deadline := time.Now().Add(stopPatience)
-	await := func(holds func() bool) bool {
-		for !holds() {
-			if time.Sleep(time.Millisecond); time.Now().After(deadline) {
-				return false
-			}
-		}
-		return true
-	}
-	parentIsStopped := func() bool { return statusOf(p.Pid()).isStopped() }
-	if p.Signal(syscall.SIGSTOP) != nil || !await(parentIsStopped) || p.Signal(fatalSignal) != nil {
+// Condemn reports whether it has made sure, before ctx ended, that neither a program nor its children will run again. They are then killed after
+// a respite, one at a time, and the workspace's next program is held until they have freed their memory. Otherwise the caller must kill it.
+func (w *Workspace) Condemn(ctx context.Context, p *Process, respite time.Duration) bool {
+	p.signalAll(syscall.SIGSTOP)
+	if chans.Closed(p.done) || !doom(ctx, p.Pid(), p.Signal) {
 		return false
 	}
 	// While it stays stopped it neither forks nor reaps, so these are all its children, and their ids hold.
-	children := ChildrenOf(p.Pid())
-	for _, child := range children {
-		_ = syscall.Kill(child, syscall.SIGSTOP)
-	}
-	for _, child := range children {
-		if !await(func() bool { s := statusOf(child); return s.isStopped() || s.hasExited() }) {
+	for _, child := range ChildrenOf(p.Pid()) {
+		if !doom(ctx, child, func(signal syscall.Signal) error { return syscall.Kill(child, signal) }) {
 			return false
 		}
-		_ = syscall.Kill(child, fatalSignal)
 	}
-	mayRun := func(pid int) bool { s := statusOf(pid); return !s.isDoomed() && !s.hasExited() }
-	if slices.ContainsFunc(children, mayRun) || !statusOf(p.Pid()).isDoomed() {
+	if !statusOf(p.Pid()).isDoomed() {
 		return false
 	}
 	w.condemned.Store(p)
 	go p.killGently(respite)
 	return true
+}
+
+// doom reports whether a process has exited, or is stopped with the fatal signal pending.
+func doom(ctx context.Context, pid int, signal func(syscall.Signal) error) bool {
+	for {
+		var next syscall.Signal
+		switch s := statusOf(pid); {
+		case s.isDoomed() || s.is("Z"):
+			return true
+		case s == "" || ctx.Err() != nil:
+			return false
+		case !s.is("T"):
+			next = syscall.SIGSTOP
+		case s.lists("SigBlk"): // as it is just before and after a fork
+			next = syscall.SIGCONT
+		case s.lists("SigCgt") || s.lists("SigIgn"):
+			return false
+		default:
+			next = fatalSignal
+		}
+		if signal(next) != nil {
+			return false
+		}
+		if next != fatalSignal {
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 // killGently takes no more of the machine than one process can.
@@ -114,18 +120,17 @@ func (s status) field(name string) string {
 	return value
 }
 
-// is says that a process's only thread is in a state.
+// is says that a process's only thread is in a state: T for stopped, or Z for exited.
 func (s status) is(state string) bool {
 	return strings.HasPrefix(s.field("State"), state) && s.field("Threads") == "1"
 }
 
-func (s status) isStopped() bool { return s.is("T") }
-func (s status) hasExited() bool { return s.is("Z") }
+// lists says that a set of signals has the fatal one.
+func (s status) lists(set string) bool {
+	signals, _ := strconv.ParseUint(s.field(set), 16, 64)
+	return signals&(1<<(fatalSignal-1)) != 0
+}
 
 func (s status) isDoomed() bool {
-	has := func(set string) bool {
-		signals, _ := strconv.ParseUint(s.field(set), 16, 64)
-		return signals&(1<<(fatalSignal-1)) != 0
-	}
-	return s.isStopped() && has("ShdPnd") && !has("SigBlk") && !has("SigCgt") && !has("SigIgn")
+	return s.is("T") && s.lists("ShdPnd") && !slices.ContainsFunc([]string{"SigBlk", "SigCgt", "SigIgn"}, s.lists)
 }

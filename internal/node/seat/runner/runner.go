@@ -25,6 +25,8 @@ const (
 	// A standby that keeps exiting has data that PostgreSQL can't recover.
 	maxEarlyExits = 3
 	acceptPause   = 50 * time.Millisecond
+	// A condemned run has stopPatience to stop. The respite leaves a starved seat's cores to its successor's backlog.
+	stopPatience, respite = 250 * time.Millisecond, time.Second
 )
 
 // Seat is what a Runner asks of its seat, and tells it.
@@ -181,8 +183,10 @@ func (s *Runner) ExplainExit() error {
 func (s *Runner) Kill() { _ = s.endRun(func(r *Run) error { r.Kill(); return nil }) }
 
 // Condemn returns once the run can write no more. The next one's processes start only after a respite, or once it is hurried.
-func (s *Runner) Condemn(respite time.Duration) {
-	_ = s.endRun(func(r *Run) error { r.Condemn(respite); return nil })
+func (s *Runner) Condemn(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stopPatience)
+	defer cancel()
+	_ = s.endRun(func(r *Run) error { r.Condemn(ctx, respite); return nil })
 }
 
 // Stop shuts PostgreSQL down cleanly, or kills it if ctx ends first.
