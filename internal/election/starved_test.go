@@ -33,6 +33,19 @@ func TestAStarvedLeaderYieldsToItsOnlyPartner(t *testing.T) {
 	})
 }
 
+// A hot row is sold no faster than one core runs, however many are idle.
+func TestAStarvedLeaderWithAQueueYieldsThoughSomeCoresLookIdle(t *testing.T) {
+	play(t, func(s *scene) {
+		s.b.powerOff()
+		s.starve()
+		s.demand, s.p.others = 1, 1
+		s.run(10_000)
+		s.expectElections(0)
+		s.p.queueing = true
+		require.True(s.t, s.runUntil(900, func() bool { return s.yields() == 1 }))
+	})
+}
+
 func TestAStarvedLeaderYieldsThoughAZoneHasJustReturned(t *testing.T) {
 	play(t, func(s *scene) {
 		s.b.powerOff()

@@ -159,6 +159,7 @@ type gauges struct {
 	late  window
 	// worstLate is the most that the seat has lately been.
 	worstLate time.Duration
+	queued    int
 }
 
 type linkGauge struct {
@@ -211,6 +212,7 @@ func (a *Advisor) Examine(r Readings) {
 	f.Streamless, f.Astray, f.Unscrubbed = a.fitness.Streamless, a.isAstray(&r), a.unscrubbed
 	f.Yields = a.verdict.recentYields()
 	a.gauges.late.add(r.Late)
+	a.gauges.queued = r.Queued
 	f.Late = a.gauges.late.median()
 	a.gauges.worstLate = max(f.Late, time.Duration(lateMemory*float64(a.gauges.worstLate)))
 	for _, seat := range a.self.Peers() {

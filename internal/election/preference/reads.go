@@ -46,8 +46,8 @@ func (a *Advisor) weighReads(r *Readings) {
 		return
 	}
 	busy := own.share(0)
-	if r.Queued >= longQueue && own.strain() > seemsRoomy {
-		busy = 1 // its cores look idle while they wait for the host to wake them
+	if a.isBacklogged() {
+		busy = 1
 	}
 	// The reads take their work along. So those that fill a machine by themselves never fill the leader's.
 	work := float64(max(own.Own, a.fitness.Usual.Own))

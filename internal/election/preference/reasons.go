@@ -33,7 +33,7 @@ func (a *Advisor) WhyYield() string {
 	const better = "another seat would serve clearly better"
 	switch {
 	case a.feeder() != nobody:
-		return better + ": this machine is full, and its host withholds much more CPU"
+		return better + ": this machine doesn't keep up, and its host withholds much more CPU"
 	case a.reliever() != nobody:
 		return better + ": this one is falling behind on full cores, and its only partner has room"
 	}

@@ -17,10 +17,10 @@ const (
 	leastPart = 0.05
 )
 
-// isStarved says that the leader has work, on a machine that is full and gets much less than it asks for.
+// isStarved says that the leader has work, on a machine that gets much less than it asks for, and doesn't keep up.
 func (a *Advisor) isStarved() bool {
 	here := a.fitness.Load
-	return a.leads() && here.isFull() && here.withheld() > deprivedBy && float64(here.Own) > leastPart*here.work()
+	return a.leads() && (here.share(0) > alikeFull || a.isBacklogged()) && here.withheld() > deprivedBy && float64(here.Own) > leastPart*here.work()
 }
 
 // withheldFrom takes the worse of a peer's readings, or trouble that comes to both would at first look like this seat's.

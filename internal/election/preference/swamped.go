@@ -28,11 +28,16 @@ func (a *Advisor) wouldRelieve(seat Seat) bool {
 	return a.loadWith(seat) < min(a.fitness.Usual.share(0)-roomierBy, mostBearable)
 }
 
+// isBacklogged says that transactions queue for this seat's cores. Those may look idle while they wait for the host to wake them.
+func (a *Advisor) isBacklogged() bool {
+	return a.gauges.queued >= longQueue && a.fitness.Load.strain() > seemsRoomy
+}
+
 // noteQueue follows each reading.
 func (a *Advisor) noteQueue(r *Readings) {
 	const reliefFactor = 2
 	v := &a.verdict
-	v.behind = min(accrue(v.behind, r.Elapsed, a.leads() && r.Queued >= longQueue && a.fitness.Load.isFull()), backlogTime)
+	v.behind = min(accrue(v.behind, r.Elapsed, a.leads() && a.isBacklogged()), backlogTime)
 	switch {
 	case !a.leads():
 		v.swamped = 0
