@@ -14,12 +14,13 @@ import (
 
 func TestACondemnedPrimaryNeverWritesAgain(t *testing.T) {
 	t.Parallel()
-	s, _ := newShard(t, 0, nil)
+	s, _ := newShard(t, 0, map[string]string{"max_wal_size": "4GB"})
 	s.insert(10)
+	s.value("SELECT count(pg_logical_emit_message(false, '', repeat('x', 1 << 20), true)) FROM generate_series(1, 65)") // a long replay
 	writer := s.session(postgres.Superuser)
 	writing := writer.Exec(s.ctx, "DO $$ BEGIN LOOP PERFORM pg_logical_emit_message(false, '', 'more', true); END LOOP; END $$")
-	began := s.onDisk()
-	s.eventually(func() bool { return began.Before(s.onDisk()) })
+	began := s.position()
+	s.eventually(func() bool { return began.Before(s.position()) })
 
 	old := s.server
 	old.Condemn(s.ctx, time.Hour)
@@ -27,6 +28,7 @@ func TestACondemnedPrimaryNeverWritesAgain(t *testing.T) {
 	survey, err := s.Survey(wal.Position{})
 	require.NoError(t, err)
 	require.NotNil(t, survey.Inspection, "it counts as a primary that has crashed")
+	require.False(t, survey.Inspection.IsWorthDeferring(), "its successor doesn't wait for its replay")
 
 	// Even with another signal pending, whose handler would come first.
 	require.NoError(t, syscall.Kill(int(writer.PID()), syscall.SIGTERM))

@@ -39,7 +39,7 @@ func (i *Instance) Survey(known wal.Position) (verify.Survey, error) {
 	if err := i.finishSwap(); err != nil {
 		return verify.Survey{}, err
 	}
-	return i.verifier.Survey(known, &verify.Stopped{LoggedBy: i.loggedBy(), Inspected: i.Deferral.Inspected()})
+	return i.verifier.Survey(known, &verify.Stopped{LoggedBy: i.loggedBy(), Inspected: i.Deferral.Inspected(), HandedOver: i.wasCondemned()})
 }
 
 // Defer begins the Deferral of a survey's inspection, and readies the log for more WAL.

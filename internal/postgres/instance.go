@@ -162,11 +162,13 @@ func (i *Instance) renameData(name string) error {
 	return i.ws.Rename(dataDir, name)
 }
 
+func (i *Instance) wasCondemned() bool { return i.server != nil && i.server.condemned.Load() }
+
 func (i *Instance) requireStopped() error {
 	if i.Deferral.Running() {
 		return errors.New("the data is being inspected")
 	}
-	if i.server == nil || i.server.condemned.Load() {
+	if i.server == nil || i.wasCondemned() {
 		return nil
 	}
 	select {

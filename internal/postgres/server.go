@@ -76,7 +76,7 @@ func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, e
 		return nil, err
 	}
 	// A condemned run was in the middle of no write, and a shard may be waiting.
-	if untorn := i.server != nil && i.server.condemned.Load() && !i.Data.HasBackupLabel(); !untorn {
+	if !i.wasCondemned() || i.Data.HasBackupLabel() {
 		if err := i.Data.ClearTornMaps(ctx); err != nil {
 			i.ws.Log().Warn("cannot clear the torn pages of maps", "err", err)
 		}
@@ -192,7 +192,7 @@ func (s *Server) Kill() {
 	<-s.done
 }
 
-// Condemn is Kill for a machine that is short of CPU. It returns once no process can run again, and leaves their exits
+// Condemn is Kill for a primary that has handed over, on a machine that is short of CPU. It returns once no process can run again, and leaves their exits
 // until after a respite. The run counts as stopped meanwhile, but the next one is held until they are gone.
 // If ctx ends first, it is Kill.
 func (s *Server) Condemn(ctx context.Context, respite time.Duration) {

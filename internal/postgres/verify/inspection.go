@@ -22,7 +22,8 @@ type Inspection struct {
 	crash
 	files []relfile.File
 	// damaged says that the disk is known to have lost WAL.
-	damaged bool
+	damaged    bool
+	handedOver bool
 	// deferred says that the data is doubted only until the end, and that its log may grow meanwhile.
 	deferred bool
 	ended    bool
@@ -46,7 +47,7 @@ func (v *Verifier) planInspection(control datadir.Control, known, end wal.Positi
 	if err != nil {
 		return nil, err
 	}
-	in := &Inspection{verifier: v, control: control, crash: crash{End: end, Ragged: rebooted && tail != wal.Clean}}
+	in := &Inspection{verifier: v, control: control, handedOver: stopped.HandedOver, crash: crash{End: end, Ragged: rebooted && tail != wal.Clean}}
 	// A power cut can leave any tail, and a kill a ragged one. A survey after a power cut leaves a doubt and a mark.
 	in.damaged = fallen || tail == wal.Holed && !rebooted && !v.data.Doubted()
 	var since time.Time
@@ -71,7 +72,10 @@ func (in *Inspection) IsWorthDeferring() bool {
 	if in.damaged || data.Doubted() && !in.deferred {
 		return false
 	}
-	bytes := replayCost * int64(in.End.LSN-in.control.Redo)
+	var bytes int64
+	if !in.handedOver {
+		bytes = replayCost * int64(in.End.LSN-in.control.Redo)
+	}
 	for _, file := range in.files {
 		if info, err := os.Stat(data.Path(file.Path)); err == nil {
 			bytes += info.Size()

@@ -49,6 +49,8 @@ func (s *Survey) Inspect(ctx context.Context) error {
 
 // Stopped describes the last run of a PostgreSQL that has ended.
 type Stopped struct {
+	// HandedOver says that a successor had all of its WAL, so that nothing waits for its replay.
+	HandedOver bool
 	// LoggedBy is a time by which the seat's mark covered all the WAL of that run.
 	LoggedBy time.Time
 	// Inspected is where the log ended for an inspection since, or zero.
