@@ -1,19 +1,17 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/terse"
 )
 
 // holdUnshown stops a write's backend between its commit record, which is then on disk, and the moment at which queries see it.
@@ -61,30 +59,44 @@ func (s *stage) holdUnshown(write string) (release func()) {
 	return release
 }
 
-// readBeside has the primary take a read's snapshot, and only then lets the held commit end, since the answer may wait for that.
-func (s *stage) readBeside(reader *client, release func()) string {
-	reader.must("BEGIN")
-	read := reader.send(readSQL(1))
-	s.awaitBeneath(s.p, "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = 't'::regclass AND state = 'idle in transaction'", "1")
-	release()
-	got := <-read
-	require.NoError(s.t, got.err)
-	reader.must("COMMIT")
-	return got.value
-}
-
 func TestACommitThatQueriesCannotSeeYet(t *testing.T) {
 	s := newStage(t, dev.Options{})
-	t.Run("a read after a replica's", func(t *testing.T) {
-		reader := s.readOn(s.a)
-		reader.must("COMMIT")
-		release := s.holdUnshown(addSQL(1))
-		old := s.beneath(s.p).must(readSQL(1))
-		s.await("the replica shows it", func() bool { return reader.must(readSQL(1)) != old })
-		then := s.readBeside(reader, release)
-		knownbug.Expect(t, "primary-shows-less-than-a-replica", terse.Choose(then == old, errors.New("it read the old value again"), nil), "old value")
-	})
+	t.Run("a read after a replica's", func(t *testing.T) { testPrimaryWaitsToShowAsMuch(t, s) })
+	t.Run("a write that has yet to commit", func(t *testing.T) { testOpenWriteHoldsUpNoRead(t, s) })
 	t.Run("a new listener", func(t *testing.T) { testNewListenerWaits(t, s) })
+}
+
+func testPrimaryWaitsToShowAsMuch(t *testing.T, s *stage) {
+	reader := s.readOn(s.a)
+	reader.must("COMMIT")
+	release := s.holdUnshown(addSQL(1))
+	old := s.beneath(s.p).must(readSQL(1))
+	s.await("the replica shows it", func() bool { return reader.must(readSQL(1)) != old })
+	reader.must("BEGIN")
+	read := reader.send(readSQL(1))
+	time.Sleep(time.Second) // a read that doesn't wait has its snapshot by now
+	release()
+	got := <-read
+	require.NoError(t, got.err)
+	require.NotEqual(t, old, got.value)
+	reader.must("COMMIT")
+}
+
+func testOpenWriteHoldsUpNoRead(t *testing.T, s *stage) {
+	reader, locker := s.readOn(s.a), s.beneath(s.p)
+	reader.must("COMMIT")
+	locker.must("BEGIN; SELECT 1 FROM t FOR UPDATE")
+	written := s.near(s.p, "SELECT 1").send(addSQL(1))
+	s.awaitBeneath(s.p, "SELECT count(*) FROM pg_locks WHERE NOT granted", "1")
+	s.flushRecord()
+	flushed := s.beneath(s.p).must("SELECT pg_current_wal_flush_lsn()")
+	s.awaitBeneath(s.a, "SELECT pg_last_wal_replay_lsn() >= '"+flushed+"'", "t")
+	old := reader.must(readSQL(1))
+	reader.must("BEGIN")
+	require.Equal(t, old, reader.must(readSQL(1)))
+	reader.must("COMMIT")
+	locker.must("ROLLBACK")
+	require.NoError(t, (<-written).err)
 }
 
 func testNewListenerWaits(t *testing.T, s *stage) {

@@ -94,6 +94,8 @@ type Primary interface {
 	// yields the transactional logical messages with the given prefix. It fails
 	// if any of that WAL is gone.
 	Messages(ctx context.Context, from, to wal.LSN, prefix string, yield func(wal.Message)) error
+	// Shown is [wal.Dir.Shown].
+	Shown(ctx context.Context, from, to wal.LSN, snapshot wal.Snapshot) (wal.LSN, error)
 	// Tangled is [wal.Dir.Tangled].
 	Tangled(ctx context.Context, from, to wal.LSN, xid uint32) (bool, error)
 }

@@ -79,6 +79,9 @@ func (j arrival) awaitCommits() bool {
 		}
 		j.commits.Join(order, j.Request)
 	}
+	if !j.awaitShown() {
+		return false
+	}
 	wait, standing := j.commits.Arrive(j.Request, work{j.job})
 	j.standing = cmp.Or(standing, j.standing)
 	j.offerErrand()
@@ -95,19 +98,7 @@ func (j arrival) outlast(wait commits.Wait, unbegun bool) bool {
 	if unbegun && j.open.Patience > 0 {
 		patience = min(patience, j.open.Patience)
 	}
-	switch over := j.sitOut(wait, patience); {
-	case over:
-		return true
-	case j.abortReason() != "":
-		j.refuse(wire.Aborted, j.abortReason())
-	case !j.mayWait():
-		j.fail(canceledError)
-	case unbegun:
-		j.refuse(wire.Overloaded, reasonUnsettled)
-	default:
-		j.refuse(wire.Aborted, reasonUnsettled)
-	}
-	return false
+	return j.sitOut(wait, patience) || j.giveUpWait(unbegun, reasonUnsettled)
 }
 
 // sitOut reports whether a wait came to its end in time, and before an abort or a cancel.

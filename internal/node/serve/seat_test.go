@@ -190,6 +190,10 @@ func (s *seat) Messages(ctx context.Context, from, to wal.LSN, prefix string, yi
 	return wal.Dir(s.pg.Data.WALDir()).Messages(ctx, pgtest.Epoch, from, to, prefix, yield)
 }
 
+func (s *seat) Shown(ctx context.Context, from, to wal.LSN, snapshot wal.Snapshot) (wal.LSN, error) {
+	return wal.Dir(s.pg.Data.WALDir()).Shown(ctx, pgtest.Epoch, from, to, snapshot)
+}
+
 func (s *seat) Tangled(ctx context.Context, from, to wal.LSN, xid uint32) (bool, error) {
 	s.scans.Add(1)
 	return wal.Dir(s.pg.Data.WALDir()).Tangled(ctx, pgtest.Epoch, from, to, xid)

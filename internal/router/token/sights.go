@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zoneproof/internal/owners"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -30,7 +31,12 @@ func (ss *sights) of(shard int) *sight {
 // add drops settled sights only when the list has doubled, so that each costs the same however many there are.
 func (ss *sights) add(s sight, isSettled func(sight) bool) {
 	if len(ss.all) >= ss.pruneAt {
-		ss.all, ss.shards = slices.DeleteFunc(ss.all, isSettled), ss.shards[:0]
+		for i, old := range ss.all {
+			if isSettled(old) { // but no time is sure to be enough for a primary's backend
+				ss.all[i] = sight{shard: old.shard, shown: old.shown}
+			}
+		}
+		ss.all, ss.shards = slices.DeleteFunc(ss.all, func(s sight) bool { return s.position == 0 && s.shown == 0 }), ss.shards[:0]
 		for _, kept := range ss.all {
 			ss.shards = append(ss.shards, uint16(kept.shard))
 		}
@@ -44,6 +50,8 @@ type sight struct {
 	position wal.LSN
 	// replica is the Source of the last answer, if a replica gave it. That one never goes back, so it need not wait.
 	replica any
+	// shown is the highest position that a replica may have given.
+	shown wal.LSN
 	// tenure is the shard's, as far as the session's last router knew.
 	tenure owners.Tenure
 }
@@ -56,6 +64,14 @@ func (t *Session) isSettled(s sight) bool {
 func (t *Session) AfterSights(shard int, source any) wal.LSN {
 	if s := t.sights.of(shard); s != nil && s.replica != source {
 		return s.position
+	}
+	return 0
+}
+
+// ShownByReplicas is how far the primary must show the commits, since a replica may replay one first.
+func (t *Session) ShownByReplicas(shard int) wal.LSN {
+	if s := t.sights.of(shard); s != nil {
+		return s.shown
 	}
 	return 0
 }
@@ -95,12 +111,13 @@ func (t *Session) Demand() *wire.Demand {
 
 // Sight notes the position of a shard's answer. Replica names the one that gave it, or is nil.
 func (t *Session) Sight(shard int, position wal.LSN, replica any) {
+	shown := terse.Choose(replica != nil, position, 0)
 	if s := t.sights.of(shard); s != nil {
-		s.position, s.replica = max(s.position, position), replica
+		s.position, s.replica, s.shown = max(s.position, position), replica, max(s.shown, shown)
 		return
 	}
 	// Every fresh replica has what is settled.
-	t.sights.add(sight{shard: shard, position: position, replica: replica}, t.isSettled)
+	t.sights.add(sight{shard: shard, position: position, replica: replica, shown: shown}, t.isSettled)
 }
 
 // AdoptSight takes one from another router.
@@ -109,7 +126,8 @@ func (t *Session) AdoptSight(shard int, position wal.LSN, tenure owners.Tenure, 
 		t.sightsDoubt = newDoubt()
 	}
 	t.Sight(shard, position, nil)
-	t.sights.of(shard).tenure, t.sights.tenured = tenure, t.sights.tenured || tenure != 0
+	s := t.sights.of(shard)
+	s.shown, s.tenure, t.sights.tenured = max(s.shown, position), tenure, t.sights.tenured || tenure != 0
 }
 
 // Outruns reports whether the session has written or seen something after a step that a map lacks (rule 32).

@@ -82,11 +82,11 @@ func (x *exchange) noteSight(reply *wire.Reply) {
 	x.co.token.Sight(p.shard, position, replica)
 }
 
-// after is how far the replica of a stream that has just been opened must have replayed.
+// after is how far the server of a stream that has just been opened must show the commits.
 func (x *exchange) after() wal.LSN {
 	t, p := &x.co.token, x.part
 	if !p.stream.OnReplica() {
-		return t.After(p.shard)
+		return t.ShownByReplicas(p.shard)
 	}
 	return max(t.After(p.shard), t.AfterSights(p.shard, p.stream.Source()))
 }

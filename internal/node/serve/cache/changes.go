@@ -2,8 +2,6 @@ package cache
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"zoneproof/internal/wal"
 )
@@ -151,12 +149,8 @@ func (c *changes) apply(t touch, at wal.LSN) {
 
 // show takes the text of a primary's pg_snapshot. A commit is in the WAL a moment before any snapshot has it.
 func (c *changes) show(snapshot string) {
-	var ids []xid // the lowest that runs, the first that is too new, and those that run
-	for text := range strings.FieldsFuncSeq(snapshot, func(r rune) bool { return r == ':' || r == ',' }) {
-		id, _ := strconv.ParseUint(text, 10, 64) // PostgreSQL wrote it
-		ids = append(ids, xid(id))
-	}
-	shown := slices.IndexFunc(c.unshown, func(next commit) bool { return !next.xid.before(ids[1]) || slices.Contains(ids[2:], next.xid) })
+	taken := wal.ParseSnapshot(snapshot)
+	shown := slices.IndexFunc(c.unshown, func(next commit) bool { return taken.Lacks(uint32(next.xid)) })
 	if shown < 0 {
 		c.visible, c.unshown = c.seen, c.unshown[:0]
 	} else {

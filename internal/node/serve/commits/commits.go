@@ -29,6 +29,8 @@ type Order struct {
 	errands errands
 	// kept has a keptHold for each token.
 	kept sync.Map
+	// durable is the primary's position, and must not be called under mu.
+	durable func() wal.LSN
 
 	mu sync.Mutex
 	// clock is the highest stamp that the primary has given or heard.
@@ -47,6 +49,7 @@ type Order struct {
 	ending map[string]*part
 	// ungated counts each Commit until it has passed the gate, and beforeGate until it has come there.
 	ungated, beforeGate census
+	showing             showing
 }
 
 // part is a prepared transaction.
@@ -82,7 +85,7 @@ func (p *part) concerns(uses *footprint.Footprint) bool {
 func New(epoch wal.Epoch, inherited []string) *Order {
 	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*hold]struct{}{}, runs: map[*run]struct{}{}, suspended: map[string]footprint.Share{}}
 	o.spans, o.ending, o.stirred = map[string]wire.Span{}, map[string]*part{}, time.Now()
-	o.Places = newPlaces()
+	o.Places, o.durable, o.showing.underWay = newPlaces(), func() wal.LSN { return 0 }, map[*Commit]struct{}{}
 	o.errands.byName, o.errands.grown = map[uint64]*errand{}, make(chan struct{})
 	for _, gid := range inherited {
 		o.add(gid, 0)

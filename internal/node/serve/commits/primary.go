@@ -48,7 +48,7 @@ func (o *Orders) Load(primary duty.Primary, log *wal.Tap, inherit func() (gids [
 		return nil, err
 	}
 	order := New(primary.Epoch(), inherited)
-	if log != nil {
+	if order.durable = primary.Durable; log != nil {
 		order.stirred = order.stirred.Add(-log.Calm())
 	}
 	o.current.Store(&epochOrder{order, primary})
@@ -56,14 +56,17 @@ func (o *Orders) Load(primary duty.Primary, log *wal.Tap, inherit func() (gids [
 	return order, nil
 }
 
-// MayRunAtOnce reports whether Stream.Arrive has nothing to do for a stream's first request.
+// MayRunAtOnce reports whether Stream.Arrive and Order.Unshown have nothing to do for a stream's first request.
 func (o *Orders) MayRunAtOnce(first *wire.Request) bool {
 	if first.Open.Epoch == 0 {
 		return true
 	}
 	current := o.current.Load()
-	return current != nil && current.primary.Epoch() == first.Open.Epoch && first.Cut == nil && !first.Footprint.SeveralKeys() &&
-		current.arrive(&first.Footprint, &first.Routing.Rows) == nil
+	if current == nil || current.primary.Epoch() != first.Open.Epoch || first.Cut != nil || first.Footprint.SeveralKeys() {
+		return false
+	}
+	unshown, _ := current.Unshown(&first.Footprint, first.Open.After)
+	return unshown == nil && current.arrive(&first.Footprint, &first.Routing.Rows) == nil
 }
 
 // Answer calls send, which must not block, once a primary may tell what it has just learnt from PostgreSQL. Nil holds nothing back.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/wal"
 )
 
 // Settlement says how far the commits have come that PostgreSQL can show of some rows (rule 1).
@@ -44,11 +45,13 @@ func (c *census) has(rows *footprint.Footprint) bool {
 type Commit struct {
 	order *Order
 	rows  footprint.Footprint
+	// follows is a position before its record.
+	follows wal.LSN
 }
 
 // Unsettle must come before PostgreSQL is sent what may commit changes to some rows, unless that finishes a part.
 func (o *Order) Unsettle(rows *footprint.Footprint) *Commit {
-	c := &Commit{o, *rows}
+	c := &Commit{order: o, rows: *rows, follows: o.durable()}
 	c.count(1, &o.beforeGate, &o.ungated)
 	return c
 }
@@ -71,6 +74,14 @@ func (c *Commit) count(by int32, in ...*census) {
 	defer c.order.mu.Unlock()
 	for _, census := range in {
 		census.add(&c.rows, by)
+	}
+	switch showing := &c.order.showing; {
+	case in[0] != &c.order.beforeGate:
+	case by > 0:
+		showing.underWay[c] = struct{}{}
+	default:
+		delete(showing.underWay, c)
+		showing.wake()
 	}
 }
 
