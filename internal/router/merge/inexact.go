@@ -5,18 +5,11 @@ import (
 	"strings"
 )
 
-// The output of xml drops its declaration, that of tsquery parentheses, and that of seg digits. No binary form serves
-// for all their values either. So a step that passes such a value on gives a text that reads back exactly.
+// The output of some types stands for another value, and no binary form serves for all their values either.
+// So a step that passes such a value on gives a text that reads back exactly, or fails.
 
 // inexactSQL tests whether the type t holds one of those.
-const inexactSQL = `EXISTS (WITH RECURSIVE held (type) AS (
-	SELECT t.oid
-	UNION SELECT pg_catalog.unnest(ARRAY(
-		SELECT GREATEST(typelem, typbasetype, atttypid) FROM pg_catalog.pg_type LEFT JOIN pg_catalog.pg_attribute ON attrelid OPERATOR(pg_catalog.=) typrelid
-		WHERE oid OPERATOR(pg_catalog.=) type
-		UNION ALL SELECT rngsubtype FROM pg_catalog.pg_range WHERE type OPERATOR(pg_catalog.=) ANY (ARRAY[rngtypid, rngmultitypid]))) FROM held)
-	SELECT FROM held WHERE (SELECT typtype OPERATOR(pg_catalog.=) 'b' AND typname OPERATOR(pg_catalog.=) ANY ('{xml,tsquery,seg}')
-		FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.=) type))`
+const inexactSQL = "zoneproof.prints_inexactly(t.oid)"
 
 // spellExactly has a step give exact texts for some of its columns, which start at the given one.
 func (st *step) spellExactly(first int, columns []column) {

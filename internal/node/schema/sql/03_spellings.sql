@@ -1,12 +1,14 @@
--- Texts that read back as the very values. The output of xml drops its declaration, that of tsquery parentheses, and that of seg digits.
+-- Texts that read back as the very values. The output of xml drops its declaration, that of tsquery parentheses, and those of seg and PostGIS's boxes digits.
 
+-- An extension's type counts unless it is known to be exact.
 CREATE OR REPLACE FUNCTION zoneproof.prints_inexactly(type oid) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF type < 16384 THEN
         RETURN type = ANY ('{xml, xml[], tsquery, tsquery[]}'::regtype[]::oid[]);
     END IF;
-    RETURN EXISTS (SELECT FROM pg_type WHERE oid = type AND typname = 'seg' AND typtype = 'b')
+    RETURN EXISTS (SELECT FROM pg_type WHERE oid = type AND typtype = 'b' AND typelem = 0
+            AND typname <> ALL ('{citext, cube, hstore, ltree, geometry, geography, raster, vector, halfvec, sparsevec}'))
         OR EXISTS (SELECT FROM zoneproof.parts_of(type) WHERE zoneproof.prints_inexactly(part));
 END $$;
 
@@ -35,6 +37,22 @@ BEGIN
         END IF;
     END LOOP;
     RETURN concat(value);
+END $$;
+
+-- Spells a box of PostGIS with all the digits of its corners. No text has a box3d's SRID.
+CREATE OR REPLACE FUNCTION zoneproof.box_text(value anyelement, kind name, home regnamespace) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 AS $$
+DECLARE
+    spelled text;
+    srid integer;
+BEGIN
+    EXECUTE format('SELECT format($2, %1$s.st_xmin(b), %1$s.st_ymin(b), %1$s.st_zmin(b), %1$s.st_xmax(b), %1$s.st_ymax(b), %1$s.st_zmax(b)),
+        %1$s.st_srid(%1$s.geometry(b)) FROM CAST($1 AS %1$s.box3d) AS b', home) INTO spelled, srid
+    USING value, CASE kind WHEN 'box2d' THEN 'BOX(%1$s %2$s,%4$s %5$s)' ELSE 'BOX3D(%s %s %s,%s %s %s)' END;
+    IF kind = 'box3d' AND srid <> 0 THEN
+        RAISE data_exception USING MESSAGE = format('no text gives the SRID of %s, so it cannot pass between shards', value), HINT = 'Cast it to geometry.';
+    END IF;
+    RETURN spelled;
 END $$;
 
 -- Brackets each operator of a tsquery. Its binary form has an operator, its right operand, and then its left one.
@@ -107,17 +125,19 @@ BEGIN
         IF numnode(value) > 0 THEN -- reading an empty one gives a notice
             RETURN CASE WHEN value <> concat(value)::tsquery THEN zoneproof.tsquery_text(value) END;
         END IF;
+    ELSIF t.typname IN ('box2d', 'box3d') THEN
+        RETURN nullif(zoneproof.box_text(value, t.typname, t.typnamespace), concat(value));
     ELSE
         DECLARE
             probe value%TYPE := concat(value);
         BEGIN
             differs := record_image_ne(ROW(probe), ROW(value));
-            IF differs THEN
+            IF differs AND t.typname = 'seg' THEN
                 EXECUTE format('SELECT zoneproof.seg_text($1, %1$s.seg_lower($1), %1$s.seg_upper($1))', t.typnamespace::regnamespace) INTO spelled USING value;
                 probe := spelled;
             END IF;
             IF record_image_ne(ROW(probe), ROW(value)) THEN
-                RAISE data_exception USING MESSAGE = format('no text gives the seg %s exactly, so it cannot pass between shards', value),
+                RAISE data_exception USING MESSAGE = format('no text gives the %s %s exactly, so it cannot pass between shards', t.typname, value),
                     HINT = 'Cast it to text and back, which rounds it.';
             END IF;
         END;
