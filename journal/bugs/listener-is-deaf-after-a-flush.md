@@ -7,5 +7,6 @@
 **Cause.** `mayNotify` needed `timeouts.ready`, which every command clears, and only a ReadyForQuery sets.
 
 **Fix.** It asks whether a command has opened a transaction, as any does but Close, Flush and a stray part of a `COPY`. Those no longer start the clock of `transaction_timeout` either.
+A Close with nothing after it had the same effect, since its round waited for an end. A listener's is now answered at once.
 
 **Test.** `TestNotifications`, in `testIdleListeners`, which stock PostgreSQL passes too.

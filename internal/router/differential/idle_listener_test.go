@@ -12,7 +12,7 @@ import (
 // These messages open no transaction, so a listener goes on hearing with no Sync.
 func testIdleListeners(t *testing.T, url string) {
 	closing := &pgproto3.Close{ObjectType: 'S', Name: "once"}
-	for _, messages := range [][]pgproto3.FrontendMessage{{&pgproto3.Flush{}}, {closing, &pgproto3.Flush{}}, {&pgproto3.CopyDone{}}} {
+	for _, messages := range [][]pgproto3.FrontendMessage{{&pgproto3.Flush{}}, {closing, &pgproto3.Flush{}}, {closing}, {&pgproto3.CopyDone{}}} {
 		listener := hear(t, url)
 		listener.must("LISTEN wake")
 		for _, message := range messages {

@@ -217,6 +217,7 @@ func (s *session) serveRounds() bool {
 			return false
 		}
 		if !s.client.Buffered() {
+			s.runIdleCloses()
 			s.Out.FlushIfDue()
 			if len(s.commands) == 0 && !s.Pipelining() {
 				return s.Out.Flush()
