@@ -22,8 +22,8 @@ A shard is whole, degraded or refusing writes. For the last two, status says why
 and what would end it. It works through a router that is cut off, and with every
 shard down.
 
-If every shard is whole, it then compares the copies of each reference table,
-unless --json is given.`,
+If every shard is whole, it then compares the copies of each reference table
+and the bounds of each partition, unless --json is given.`,
 		Example: "  zoneproof status --url postgres://owner@router.example.com:5432/tickets",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

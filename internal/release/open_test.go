@@ -1,11 +1,9 @@
 package release
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,10 +12,9 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
-	"zoneproof/internal/terse"
 )
 
-// Each part is expected to fail.
+// The last part is expected to fail.
 func TestOpenBugsOfWhatAnOldReleaseStored(t *testing.T) {
 	t.Parallel()
 	requireHistory(t)
@@ -46,8 +43,7 @@ func TestOpenBugsOfWhatAnOldReleaseStored(t *testing.T) {
 		u.insist("INSERT INTO sales VALUES (" + key + ", 50)") // the catalog shows a bound of 100
 		status, _ := exec.CommandContext(t.Context(), current, "status", "--url", u.urls[0]).CombinedOutput()
 		require.Contains(t, string(status), "primary")
-		named := strings.Contains(string(status), "recent")
-		knownbug.Expect(t, "old-partition-keeps-other-bounds", terse.Choose(named, nil, errors.New("a row of no partition is stored, and status is silent")), "status is silent")
+		require.Contains(t, string(status), "The bounds of the partition public.recent differ")
 	})
 	t.Run("an indexed value", func(t *testing.T) {
 		u.insist("DELETE FROM holds")

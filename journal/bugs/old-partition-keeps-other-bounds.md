@@ -1,11 +1,14 @@
-# A partition from 0.3.1 keeps other bounds on each shard (open)
+# A partition from 0.3.1 keeps other bounds on each shard
 
 **Found by** an independent tester of known issues, in release 0.4.0.
 
-**How it shows.** Release 0.3.1 let each shard compute a partition's bound, for instance by a function of an unsharded table. After the upgrade, one shard stores a row that another refuses. The catalog shows shard 0's bound, and `status` finds nothing wrong. Attaching the partition again mends it.
+**How it showed.** Release 0.3.1 let each shard compute a partition's bound, for instance by a function of an unsharded table. After the upgrade, one shard stores a row that another refuses. The catalog shows shard 0's bound, and `status` finds nothing wrong. Attaching the partition again mends it.
 
-**Cause.** `compareBounds` covers only new DDL.
+**Cause.** `compareBounds` covered only new DDL.
 
-**Not fixed.** A cure is to compare all bounds once after the migration, and to have `status` name the partition.
+**Fix.** `zoneproof status` compares the shards' bounds, as it does the copies of reference tables, and names each partition that differs, with the remedy.
+The upgrade can't mend it: only the owner knows which bound was meant, and a shard may hold rows that shard 0's would not admit. Until it is attached again, the shards go on differing.
 
-**Test.** `TestOpenBugsOfWhatAnOldReleaseStored`, in its part "a partition's bound", is expected to fail.
+**Cost.** One more query of all shards in each `status`.
+
+**Test.** `TestOpenBugsOfWhatAnOldReleaseStored`, in its part "a partition's bound".

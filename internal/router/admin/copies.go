@@ -20,7 +20,7 @@ const referenceTablesSQL = `SELECT format('%I.%I', r ->> 'schema', r ->> 'name')
 const digestsSQL = `SELECT zoneproof.digest_copy(%s) FROM zoneproof.shards()`
 
 // CompareCopies returns a sentence for each reference table whose copies differ, as bugs of earlier
-// releases could leave them, and for each that it could not compare. It needs every shard.
+// releases could leave them, and for each that it could not compare. It does the same for partitions' bounds. It needs every shard.
 func (r Remote) CompareCopies(ctx context.Context) (findings []string) {
 	ctx, cancel := context.WithTimeout(ctx, comparePatience)
 	defer cancel()
@@ -39,16 +39,12 @@ func (r Remote) CompareCopies(ctx context.Context) (findings []string) {
 			findings = append(findings, fmt.Sprintf("The copies of %s were not compared: %v.", table[0], err))
 			continue
 		}
-		distinct := map[string]bool{}
-		for _, digest := range digests {
-			distinct[string(digest[0])] = true
-		}
-		if len(distinct) > 1 {
+		if !agree(digests) {
 			findings = append(findings, fmt.Sprintf("The copies of %s differ between shards.\n"+
 				"  Remedy: drop the column that differs and add it again, or copy the rows into a new reference table.", table[0]))
 		}
 	}
-	return findings
+	return append(findings, compareBounds(ctx, conn.PgConn())...)
 }
 
 func rowsOf(ctx context.Context, conn *pgconn.PgConn, sql string) ([][][]byte, error) {
