@@ -1,7 +1,7 @@
 # One subquery gave each shard another value (open in part)
 
 **What remains is a bug.** [A review](../decisions/limits-or-bugs.md) had closed it, since PostgreSQL's parallel plans can differ too. An independent tester of known issues then showed one `UPDATE`
-that stores two values, and PostgreSQL runs no update in parallel. A cure is to refuse a write on several shards that reaches such a subquery.
+that stores two values, and PostgreSQL runs no update in parallel. Such a write is now refused, unless a function or a policy has the subquery.
 
 **How it showed.** A tester of the core ran `UPDATE t SET v = (SELECT id FROM ref ORDER BY rank LIMIT 1)` with a tie, and two values were stored. One failed insert and a vacuum had left the copies in different orders.
 
@@ -58,4 +58,9 @@ Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, 
 
 **Not taken.** A stored `max` with an order would lose its index in every statement, which is how the undone fix failed. Putting a view's query in its place works only for its owner, and changes what `schema.view.column` and its row type mean.
 
-**Still open.** Spellings in a view or a policy. Sums in one that is older than its table's conversion or than this fix, or that was made in a `DO` block, and a view's own sum where a subquery reads that view. Both in a function. And the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.
+**Fix for writes.** A write keeps to one shard, or is refused, if it may store such a subquery's value and no order can be given to it: in a view, or under `DISTINCT`, `GROUP BY` or a window (`plan/copy_stored.go`).
+That is the proof of the first kind again. A subquery that is only compared, or is under `IN` or `EXISTS`, is spared, since equal values test alike. Reads are planned as before, which is where the undone fix failed.
+`TestAWriteScattersOnlyIfItStoresOneValueOfASubquery` has the cases.
+
+**Still open.** In a read or a comparison: spellings in a view, and those that `DISTINCT`, `GROUP BY` or a window picks. Likewise sums in a view that is older than its table's conversion or than their fix, and a view's own sum where a subquery
+reads that view. And both in a function or a policy, even in a write. To refuse those would stop every insert of several rows whose trigger takes the `max` of a price. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.

@@ -50,4 +50,4 @@ statements that the concurrent form runs on its temporary tables. The read cache
 - A merged query's probe of its inputs' types opened the view on any shard. It now plans no scan.
 - `LOCK` can't name a materialized view, so a concurrent build of its index takes the lock by a `COMMENT` that changes nothing.
 
-**Not done.** The watch doesn't judge the view's own query, only its locks and scans and the functions that it calls. So a view of `pg_class.reltuples` has shard 0's figures. Nothing here was timed.
+**Not done.** Nothing here was timed. The watch at first [missed the view's own query](../bugs/materialized-view-tells-of-one-shard.md).

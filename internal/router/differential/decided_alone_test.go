@@ -20,6 +20,7 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 		"locks of AFTER triggers":    testLocksOfAfterTriggers,
 		"a trigger's default time":   testDefaultTimeUnderATrigger,
 		"a skipped partner":          testTriggerThatSkipsAPartner,
+		"times of a batch":           testTimesOfABatch,
 		"a subquery's value":         testValueOfASubquery,
 		"today in a made-up zone":    testTodayInAMadeUpZone,
 		"an extension's wrong value": testWrongValueForAnExtension,
@@ -193,9 +194,13 @@ func testValueOfASubquery(t *testing.T, s servers) {
 	}
 	w.cluster.must("CREATE VIEW weighed AS SELECT k, " + sum + " FROM loads; UPDATE loads SET total = sum FROM weighed WHERE weighed.k = loads.k")
 	assert.NoError(t, unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")))
-	w.cluster.must(`CREATE VIEW spelled AS SELECT k, length((SELECT max(round(1.0, id)) FROM weights)::text) FROM loads;
-		UPDATE loads SET total = length FROM spelled WHERE spelled.k = loads.k`)
-	knownbug.Expect(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
+	w.cluster.must(`CREATE VIEW spelled AS SELECT k, length((SELECT max(round(1.0, id)) FROM weights)::text) FROM loads`)
+	const update = "UPDATE loads SET total = length FROM spelled WHERE spelled.k = loads.k"
+	w.cluster.refused(update, "INSERT INTO loads SELECT k + 1, length FROM spelled",
+		"UPDATE loads SET total = length((SELECT DISTINCT round(1.0, id) FROM weights)::text)")
+	w.cluster.must(keysApart(w.cluster).Replace(update + " AND loads.k = KB"))
+	rows := w.cluster.must("SELECT length FROM spelled")
+	knownbug.Expect(t, "order-of-copies-splits-subquery", unlike(fmt.Sprint(rows[0]), rows[1:]), "gives")
 }
 
 func testTodayInAMadeUpZone(t *testing.T, s servers) {

@@ -15,7 +15,7 @@ func TestTablesFromQueries(t *testing.T) {
 			startServers(t, shards).runEach(t, map[string]func(*testing.T, servers){
 				"rows": testRowsFromQueries, "names": testNamesInQueriesOfNewTables, "unlogged": testUnloggedIsLogged,
 				"views": testMaterializedViews, "DDL in code": testDDLInCode, "programs": testStatementsOfPrograms,
-				"branches not taken": testReadOnlyCodeThatCouldWrite,
+				"branches not taken": testReadOnlyCodeThatCouldWrite, "views of statistics": testViewsOfOneShardsFigures,
 			})
 		})
 	}

@@ -20,13 +20,11 @@ import (
 func TestOpenBugsOfPlainSQL(t *testing.T) {
 	t.Parallel()
 	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
-		"a batch's timeout":                 testTimeoutInABatch,
-		"a batch's times":                   testStatementTimesOfABatch,
-		"a history of old values":           testHistoryOfOldValues,
-		"a materialized view of statistics": testMaterializedStatistics,
-		"a snapshot that begins with COPY":  testCopyBeginsASnapshot,
-		"the most parameters":               testTheMostParameters,
-		"pg-boss's options":                 testOptionsOfPGBoss,
+		"a batch's timeout":                testTimeoutInABatch,
+		"a history of old values":          testHistoryOfOldValues,
+		"a snapshot that begins with COPY": testCopyBeginsASnapshot,
+		"the most parameters":              testTheMostParameters,
+		"pg-boss's options":                testOptionsOfPGBoss,
 	})
 }
 
@@ -56,29 +54,6 @@ func testTimeoutInABatch(t *testing.T, s servers) {
 	knownbug.Expect(t, "batch-outlasts-its-timeout", terse.Choose(took < limit*9/5, nil, fmt.Errorf("it was canceled only after %s", took)), "canceled only after")
 }
 
-func testStatementTimesOfABatch(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must("CREATE TABLE stamps (k int, at timestamptz); SELECT zoneproof.shard_table('stamps', 'k')")
-	keys := strings.Fields(keysApart(c).Replace("KA KB"))
-	_, err := c.conn.Prepare(t.Context(), "stamp", "INSERT INTO stamps VALUES ($1, statement_timestamp()) RETURNING extract(epoch FROM at), pg_sleep($2)", nil)
-	require.NoError(t, err)
-	c.must("BEGIN")
-	var batch pgconn.Batch
-	for i, shard := range []int{0, 1, 0, 0, 1} {
-		batch.ExecPrepared("stamp", [][]byte{[]byte(keys[shard]), []byte(terse.Choose(i == 2, "3", "0"))}, nil, nil)
-	}
-	results, err := c.conn.ExecBatch(t.Context(), &batch).ReadAll()
-	require.NoError(t, err)
-	c.must("ROLLBACK")
-	var times []float64
-	for _, result := range results {
-		at, err := strconv.ParseFloat(string(result.Rows[0][0]), 64)
-		require.NoError(t, err)
-		times = append(times, at)
-	}
-	knownbug.Expect(t, "batchs-time-goes-back", terse.Choose(slices.IsSorted(times), nil, fmt.Errorf("the time went back: %f", times)), "went back")
-}
-
 func testHistoryOfOldValues(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
 	keys := keysApart(c)
@@ -89,18 +64,6 @@ func testHistoryOfOldValues(t *testing.T, s servers) {
 	}
 	require.NoError(t, change("v"))
 	knownbug.Expect(t, "history-insert-cannot-return-old", change("old.v"), "42P01")
-}
-
-func testMaterializedStatistics(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must("CREATE TABLE counted (k int); SELECT zoneproof.shard_table('counted', 'k')")
-	c.must(keysApart(c).Replace("INSERT INTO counted VALUES (KA), (KB), (KB)"))
-	c.must("ANALYZE counted")
-	const estimate = "SELECT reltuples::int FROM pg_class WHERE relname = 'counted'"
-	require.NoError(t, unlike("[3]", c.must(estimate)))
-	c.must("CREATE MATERIALIZED VIEW fullness AS " + estimate + " WITH NO DATA")
-	c.must("REFRESH MATERIALIZED VIEW fullness")
-	knownbug.Expect(t, "materialized-view-tells-of-one-shard", unlike("[3]", c.must("TABLE fullness")), "gives [1]")
 }
 
 func testCopyBeginsASnapshot(t *testing.T, s servers) {
@@ -138,4 +101,3 @@ func testOptionsOfPGBoss(t *testing.T, s servers) {
 		knownbug.Expect(t, "pg-boss-options-are-refused", c.try("SELECT pg_listening_channels()"), "0A000")
 	})
 }
-

@@ -30,6 +30,7 @@ type analysis struct {
 	draws      drawUses
 	locks      lockUses
 	indexes    indexUses
+	stored     storedValues
 
 	statement *Statement
 	plan      *Plan
@@ -127,6 +128,9 @@ func (a *analysis) place(drivers []confine.Slot) {
 	a.CheckShadows()
 	a.locks.checkSessionLock(a.plan.Kind)
 	a.copies.placeCopies()
+	if a.stored.doubtful && a.stored.stores {
+		a.Add(effect.OneShard, effect.LeavesTies) // nor may a query be split off it, which each shard would run
+	}
 	a.system.placeTableOIDs()
 	a.objects.placeObjects()
 	a.statistics.checkStatistics()

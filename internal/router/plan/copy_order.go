@@ -48,11 +48,9 @@ func (a *analysis) noteOrderOfCopies(n *confine.Namespace, stmt *pg.SelectStmt, 
 	q.readFrom()
 	q.orderCalls(stmt, false)
 	q.orderRows()
+	q.noteStoredValue()
 	q.unordered = q.unordered || onlyCopies && a.subqueries == 0 && a.frame == nil && q.choosesByOrder()
-	if !q.unordered && q.ties == nil || q.correlated() || !a.Holds(stmt, func(node proto.Message) bool {
-		_, isTable := node.(*pg.RangeVar)
-		return isTable
-	}) {
+	if !q.unordered && q.ties == nil || q.correlated() || !q.namesTable() {
 		return
 	}
 	a.Add(effect.OneShard)
@@ -78,9 +76,18 @@ type copyQuery struct {
 	// aggregated is set if it surely has an aggregate of its own.
 	aggregated bool
 
-	ties []tie
+	// sortable are the calls whose inputs SortInputs gives an order.
+	sortable []*pg.FuncCall
+	ties     []tie
 	// unordered is set if breaking those would not be enough.
 	unordered bool
+}
+
+func (q *copyQuery) namesTable() bool {
+	return q.a.Holds(q.stmt, func(node proto.Message) bool {
+		_, isTable := node.(*pg.RangeVar)
+		return isTable
+	})
 }
 
 // correlated is true of a query that PostgreSQL too runs anew for each sharded row.

@@ -56,6 +56,24 @@ func TestAnItemOfFromScattersOnlyIfNoOrderShowsInItsValues(t *testing.T) {
 	assert.True(t, planOf(t, New(0), scopeWithCopies(), ofShardedRows).Scatters())
 }
 
+func TestAWriteScattersOnlyIfItStoresOneValueOfASubquery(t *testing.T) {
+	for sql, scatters := range map[string]bool{
+		"UPDATE t SET v = (SELECT DISTINCT price FROM r)":                              false,
+		"UPDATE t SET v = (SELECT price FROM r GROUP BY price)":                        false,
+		"UPDATE t SET v = (SELECT DISTINCT max(price) OVER () FROM r)":                 false,
+		"UPDATE t SET v = (SELECT array_agg(DISTINCT price) FROM r)":                   false,
+		"UPDATE t SET v = (SELECT max(price) FROM r)":                                  true,
+		"UPDATE t SET v = (SELECT DISTINCT org FROM r)":                                true,
+		"UPDATE t SET v = (SELECT DISTINCT price FROM r WHERE org = t.k)":              true,
+		"UPDATE t SET v = 1 WHERE v IN (SELECT DISTINCT price FROM r)":                 true,
+		"DELETE FROM t WHERE v > (SELECT DISTINCT price FROM r)":                       true,
+		"DELETE FROM t WHERE EXISTS (SELECT FROM (SELECT DISTINCT price FROM r) AS p)": true,
+		"SELECT k, (SELECT DISTINCT price FROM r) FROM t":                              true,
+	} {
+		assert.Equal(t, scatters, planOf(t, New(0), scopeWithCopies(), sql).Scatters(), sql)
+	}
+}
+
 func TestAPolicySortsOnlyByColumnsThatItReads(t *testing.T) {
 	const policy = "ALTER POLICY p ON t USING (v = (SELECT "
 	for query, want := range map[string]string{

@@ -34,6 +34,7 @@ func (q *copyQuery) noteRounding(call *pg.FuncCall) {
 		}
 		value = textInC(value)
 	}
+	q.sortable = append(q.sortable, call)
 	if a.Add(effect.LeavesRounding); a.statement.sortsInputs {
 		tie{&call.AggOrder, []*pg.Node{value}}.sort()
 	}

@@ -28,13 +28,16 @@ var (
 )
 
 func (a *analysis) visitSubquery(n *confine.Namespace, stmt *pg.SelectStmt) {
+	defer a.stored.enter(stmt)()
 	a.subqueries++
 	a.Sublinks[stmt] = a.selectRows(stmt, n).Columns
 	a.subqueries--
 }
 
 // choosesByOrder reports whether the query may round or spell a value differently on each shard.
-func (q *copyQuery) choosesByOrder() (chooses bool) {
+func (q *copyQuery) choosesByOrder() bool { return q.choosesBy(q.callChooses) }
+
+func (q *copyQuery) choosesBy(callChooses func(*pg.FuncCall) bool) (chooses bool) {
 	stmt := q.stmt
 	merges := len(stmt.GetGroupClause()) > 0 || len(stmt.GetDistinctClause()) == 1 && stmt.GetDistinctClause()[0].GetNode() == nil ||
 		stmt.GetLarg() != nil && (!stmt.GetAll() || stmt.GetOp() != pg.SetOperation_SETOP_UNION)
@@ -47,7 +50,7 @@ func (q *copyQuery) choosesByOrder() (chooses bool) {
 			return
 		}
 		if call, ok := node.(*pg.FuncCall); ok {
-			chooses = chooses || q.callChooses(call)
+			chooses = chooses || callChooses(call)
 		}
 		ast.EachChild(node, visit)
 	}

@@ -90,6 +90,7 @@ func (a *analysis) noteVisited(n *confine.Namespace, message proto.Message) {
 
 func (a *analysis) visitChildren(n *confine.Namespace, message proto.Message) {
 	a.noteArrayQuery(message)
+	a.stored.noteTests(message)
 	ast.EachChild(message, func(child proto.Message) {
 		if !isTextIn(a, message, child) {
 			a.visit(n, child)

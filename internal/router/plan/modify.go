@@ -127,6 +127,7 @@ func (a *analysis) assign(n *confine.Namespace, target scan, assignments []*pg.N
 // may have got new keys, nothing is known of what it returns.
 func (a *analysis) returning(n *confine.Namespace, targets []*pg.Node, moved bool) confine.RowSource {
 	a.Add(effect.Writes)
+	a.stored.stores = true
 	a.walk(n, targets...)
 	if moved {
 		return confine.RowSource{Columns: confine.UnknownColumns()}

@@ -160,7 +160,7 @@ BEGIN
     ELSIF zoneproof.maintains_indexes(tg_tag, callers) THEN
         PERFORM zoneproof.leave_unfinished(tg_tag);
     ELSIF zoneproof.refreshes_view(tg_tag, callers) THEN
-        RETURN;
+        PERFORM zoneproof.show_stored_queries(objid) FROM pg_event_trigger_ddl_commands() WHERE tg_tag = 'REFRESH MATERIALIZED VIEW';
     ELSIF (CASE WHEN callers = '' OR callers = zoneproof.code_callers() THEN true ELSE zoneproof.note_block_ddl(callers) END) THEN
         PERFORM zoneproof.end_ddl_audit(tg_tag);
         PERFORM zoneproof.set_config('zoneproof.new_uniques', '', true) WHERE callers <> '';

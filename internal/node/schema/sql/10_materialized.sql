@@ -13,6 +13,19 @@ RETURN CASE WHEN tag = 'REFRESH MATERIALIZED VIEW' OR starts_with(callers, 'SQL 
         '%', '"?pg_temp(_[0-9]+)?"?[.]("pg_temp_[0-9]+"|pg_temp_[0-9]+)(_2)?')
     THEN zoneproof.is_watched_at_home() ELSE false END;
 
+-- PostgreSQL shows the watch no tree of the query that has filled a view. This does, and those of the views that it reads.
+CREATE OR REPLACE FUNCTION zoneproof.show_stored_queries(view oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = log AS $$
+DECLARE
+    tree text;
+BEGIN
+    FOR tree IN SELECT ev_action FROM zoneproof.sources_of(view) AS source JOIN pg_rewrite ON ev_class = source JOIN pg_class c ON c.oid = source
+        WHERE ev_type = '1' AND (relkind = 'v' OR source = view) AND (SELECT relispopulated FROM pg_class WHERE oid = view)
+    LOOP
+        RAISE LOG 'zoneproof: stored query' USING DETAIL = tree;
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.verify_materialized(relation oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

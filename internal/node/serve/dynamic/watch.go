@@ -129,7 +129,8 @@ var (
 // Take reports whether a notice came only because of the watch, and so is not for the client.
 func (w *Watch) Take(notice *pgproto3.ErrorResponse) bool {
 	isPlan := notice.Message == "plan:"
-	if notice.Routine != "elog_node_display" || !isPlan && notice.Message != "rewritten parse tree:" {
+	isStored := notice.Message == "zoneproof: stored query" && notice.SeverityUnlocalized == "LOG" // a forged one can only add to the findings
+	if !isStored && (notice.Routine != "elog_node_display" || !isPlan && notice.Message != "rewritten parse tree:") {
 		level, _, _ := strings.Cut(w.Former, ",")
 		return slices.Contains(unwantedAt[level], notice.SeverityUnlocalized)
 	}

@@ -171,6 +171,9 @@ func (k *Keeper) OnOneClock(p *plan.Plan, at Site, sql string) (string, error) {
 	}
 	now := c.statementStart
 	if now == "" && !p.Has(effect.ChecksClock) { // or else the text and the checks both go by their one shard's
+		if err := k.awaitEarlier(p.Has(effect.AsksStart)); err != nil {
+			return "", err
+		}
 		now = k.Now()
 	}
 	return plan.PinClock(sql, c.pinned, now), nil
@@ -199,8 +202,19 @@ func (k *Keeper) shareStatementStart() error {
 	if err := k.pinClock(); err != nil { // so that the transaction's time comes first
 		return err
 	}
+	if err := k.awaitEarlier(c.statementStart == ""); err != nil {
+		return err
+	}
 	c.statementStart = cmp.Or(c.statementStart, k.Now())
 	return k.host.ShareSetting(plan.StatementStartSetting, c.statementStart)
+}
+
+// awaitEarlier comes before a statement is given its start. Those before it in a batch may read their shard's clock only as they run.
+func (k *Keeper) awaitEarlier(needed bool) error {
+	if !needed || k.message.start != "" {
+		return nil
+	}
+	return k.host.Flush()
 }
 
 // Now returns a statement's start, for the router to write into it. It is no earlier than any time that an earlier message has had.
