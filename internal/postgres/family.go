@@ -1,11 +1,4 @@
 package postgres
 
-import (
-	"zoneproof/internal/postgres/workspace"
-)
-
-// Processes returns the ids of the postmaster and its children.
-func (s *Server) Processes() []int {
-	pid := s.process.Pid()
-	return append(workspace.ChildrenOf(pid), pid)
-}
+// Postmaster returns the id of the process whose children are the rest of the server.
+func (s *Server) Postmaster() int { return s.process.Pid() }

@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/election/preference"
 	"zoneproof/internal/link"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/workspace"
 	"zoneproof/internal/pulse"
 	"zoneproof/internal/wal"
 )
@@ -112,6 +113,7 @@ func Probe(conns [election.Seats]*link.Conn) {
 func WatchLoad(ctx context.Context, seat func() (resting bool, _ *postgres.Server), found func(preference.Load)) {
 	const restingRounds = 10
 	var account cpu.Account
+	backends := family{childrenOf: workspace.ChildrenOf, timeUsedBy: cpu.TimeUsedBy}
 	for round, ticks := 0, pulse.NewTicker(ctx, loadInterval).C; chans.Await(ctx, ticks); round++ {
 		resting, server := seat()
 		if resting && round%restingRounds != 0 {
@@ -119,7 +121,7 @@ func WatchLoad(ctx context.Context, seat func() (resting bool, _ *postgres.Serve
 		}
 		pids := []int{os.Getpid()}
 		if server != nil {
-			pids = append(pids, server.Processes()...)
+			pids = append(append(pids, server.Postmaster()), backends.of(server.Postmaster())...)
 		}
 		usage := account.Since(pids)
 		found(preference.Load{Cores: float32(usage.Cores), Busy: float32(usage.Busy), Own: float32(usage.Own), Stolen: float32(usage.Stolen)})
