@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +76,8 @@ func (r *readiness) run(ctx context.Context) {
 		if !stranded && !fleet.ClearlySlower(own, 0) || !stale && !news {
 			continue
 		}
-		others, compared = r.askOthers(ctx), time.Now()
+		routine := !news && !stranded && r.aside.Load() == nil && time.Since(compared) < 2*recompare
+		others, compared = r.askOthers(ctx, own, routine), time.Now()
 		if why := r.compare(own, others); why != nil {
 			if worse = time.Now(); r.aside.Swap(&why) == nil {
 				r.log.Warn("not ready", "why", why)
@@ -100,40 +99,19 @@ func (r *readiness) compare(own time.Duration, others admin.Fitness) error {
 		own.Round(time.Millisecond), others.Lag.Round(10*time.Microsecond))
 }
 
-// askOthers asks a few routers in each other zone. It returns the most primaries that one reaches,
-// and the greatest lag, which is zero unless one of them is ready in each zone.
-func (r *readiness) askOthers(ctx context.Context) (most admin.Fitness) {
-	ctx, cancel := context.WithTimeout(ctx, recompare)
-	defer cancel()
-	var inZone [topology.Zones][]topology.Process
-	for _, p := range r.nodes.Topology().RoutersInService() {
-		if p.Zone != r.nodes.Zone() {
-			inZone[p.Zone] = append(inZone[p.Zone], p)
-		}
+// askOthers compares in full, unless that is only routine: the last comparison is recent, and nothing has spoken against this router since.
+func (r *readiness) askOthers(ctx context.Context, own time.Duration, routine bool) admin.Fitness {
+	drawn := drawRivals(r.nodes.Topology().RoutersInService(), r.nodes.Zone(), r.ask)
+	if routine {
+		return drawn.askAgain(ctx, own)
 	}
-	var answers [topology.Zones][sampled]admin.Fitness
-	var asking sync.WaitGroup
-	for zone, routers := range inZone {
-		for i, drawn := range rand.Perm(len(routers))[:min(len(routers), sampled)] {
-			asking.Go(func() {
-				p := routers[drawn]
-				if account, err := admin.AskAccount(ctx, r.endpoint, p.Address, p.Name); err == nil {
-					answers[zone][i] = account.Fitness
-				}
-			})
-		}
+	return drawn.askAll(ctx)
+}
+
+func (r *readiness) ask(ctx context.Context, p topology.Process) admin.Fitness {
+	account, err := admin.AskAccount(ctx, r.endpoint, p.Address, p.Name)
+	if err != nil {
+		return admin.Fitness{}
 	}
-	asking.Wait()
-	everywhere := true
-	for zone := range answers {
-		var lag time.Duration
-		for _, answer := range answers[zone] {
-			lag, most.Primaries = max(lag, answer.Lag), max(most.Primaries, answer.Primaries)
-		}
-		most.Lag, everywhere = max(most.Lag, lag), everywhere && (lag > 0 || len(inZone[zone]) == 0)
-	}
-	if !everywhere {
-		most.Lag = 0
-	}
-	return most
+	return account.Fitness
 }
