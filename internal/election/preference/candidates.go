@@ -14,6 +14,8 @@ const (
 	placeWorth = 0.3
 	// A lost zone leaves each other machine this much more work.
 	inheritance = 0.5
+	// A hot shard can bring more by itself: the lead adds so many times a replica's work.
+	leadsExtra = 3
 	// Load that would then be beyond bearable counts twice.
 	bearable = 0.93
 	// loadBand is the width of a band of load. The lowest two count as one.
@@ -62,7 +64,8 @@ func (a *Advisor) compareHeirs(x, y Candidate) int {
 			return place
 		}
 		// A machine that leads nothing may look idle only because it could not keep up.
-		outlook := c.Fitness.Usual.with(inheritance * max(x.Fitness.Usual.work(), y.Fitness.Usual.work()))
+		inherited := inheritance * max(x.Fitness.Usual.work(), y.Fitness.Usual.work())
+		outlook := c.Fitness.Usual.with(max(inherited, leadsExtra*float64(min(x.Fitness.Usual.Own, y.Fitness.Usual.Own))))
 		return place + outlook + max(outlook-bearable, 0)
 	}
 	return cmp.Or(cmp.Compare(burden(y), burden(x)), cmp.Compare(y.Seat, x.Seat))
