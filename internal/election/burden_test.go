@@ -1,6 +1,10 @@
 package election_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // overload makes whichever seat leads run late.
 func (s *scene) overload(shard, others float32) {
@@ -45,4 +49,28 @@ func TestLatenessThatFollowsTheLeadTriesEachSeatOnce(t *testing.T) {
 		s.run(19_000)
 		s.expectElections(2)
 	})
+}
+
+func TestALateLeadersSilenceIsExcusedOnlyIfASuccessorWouldFareNoBetter(t *testing.T) {
+	for name, c := range map[string]struct {
+		script  func(*scene)
+		excused bool
+	}{
+		"all machines are full":          {func(s *scene) { s.overload(3, 7) }, true},
+		"the shard fills any machine":    {func(s *scene) { s.overload(12, 0.5) }, true},
+		"full, but the leader is prompt": {func(s *scene) { s.busy(3, 7) }, false},
+		"late with cores to spare":       {func(s *scene) { s.busy(1, 7); s.p.others, s.p.ledLate = 1, 10 }, false},
+		"the replica has room":           {func(s *scene) { s.busy(1, 2); s.p.others, s.p.ledLate = 2*machineCores, 10 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				c.script(s)
+				s.run(450)
+				require.True(s.t, s.leads(s.p))
+				s.p.powerOff()
+				s.run(4 * tick)
+				require.Equal(s.t, c.excused, s.a.node.machine.Advisor().LeaderIsBurdened())
+			})
+		})
+	}
 }

@@ -20,6 +20,18 @@ func (a *Advisor) wouldBeFull(seat Seat) bool {
 	return max(f.Load.share(a.fitness.Load.Own), f.Usual.share(a.fitness.Usual.Own)) >= mostBearable
 }
 
+// LeaderIsBurdened says that this seat's leader last told of running late on full cores, and that its load would fill this machine too.
+// Its silence is then likely to be more of the same, and a successor would fare no better. The driver should count it slowly.
+func (a *Advisor) LeaderIsBurdened() bool {
+	const veryLate = 5 * time.Millisecond // in the median, which only a want of cores explains
+	self := a.election.Self()
+	if !self.Following {
+		return false
+	}
+	leader := a.fitnessOf(self.Leader)
+	return leader.Late >= veryLate && leader.Load.isFull() && a.fitness.Usual.share(leader.Usual.Own) >= mostBearable
+}
+
 // excessOver is by how much this seat is more than clearly worse than a peer. It counts only what would stay behind if the lead moved there.
 func (a *Advisor) excessOver(seat Seat) time.Duration {
 	own, other := a.delayOf(a.self), a.delayOf(seat)
