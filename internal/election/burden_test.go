@@ -64,8 +64,10 @@ func TestALateLeadersSilenceIsExcusedOnlyIfASuccessorWouldFareNoBetter(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *scene) {
+				s.a.node.machine.Advisor().SetUnscrubbed(true) // so that the leader yields to neither
+				s.b.node.machine.Advisor().SetUnscrubbed(true)
 				c.script(s)
-				s.run(450)
+				s.run(1000)
 				require.True(s.t, s.leads(s.p))
 				s.p.powerOff()
 				s.run(4 * tick)

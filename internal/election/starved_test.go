@@ -97,6 +97,18 @@ func TestAStarvedLeaderStaysUnlessItsPartnerIsQuickerAndSaysWhy(t *testing.T) {
 	}
 }
 
+func TestAStarvedLeaderHasItsOnlyPartnerHurryItsScrub(t *testing.T) {
+	play(t, func(s *scene) {
+		partner := s.a.node.machine.Advisor()
+		partner.SetUnscrubbed(true)
+		s.b.powerOff()
+		s.starve()
+		require.True(s.t, s.runUntil(1000, func() bool { return partner.IsSlow(s.p.seat) }))
+		partner.SetUnscrubbed(false)
+		s.expectLeader(s.a, 3000)
+	})
+}
+
 func TestNoLeadMovesAmongMachinesThatAreEquallyStarved(t *testing.T) {
 	play(t, func(s *scene) {
 		s.overload(3, 4)

@@ -1,6 +1,9 @@
 package preference
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file takes the lead off a machine that is full because its host withholds its CPU, whether or not a seat is away.
 // Unlike lateness or a queue, that share doesn't follow the lead, and no failover raises it. So machines that are equally full move
@@ -48,6 +51,14 @@ func (a *Advisor) feeder() Seat {
 	}
 	return a.bestFollower(func(seat Seat) bool {
 		return a.obstacle(seat) == "" && a.wouldFeed(seat) && a.verdict.starved >= a.starvedWait(seat)
+	})
+}
+
+// wantsFeeder says that a peer would be quicker, though it may not be able to take over yet. One that is scrubbing then hurries.
+func (a *Advisor) wantsFeeder() bool {
+	peers := a.self.Peers()
+	return a.verdict.starved >= leastStarved && slices.ContainsFunc(peers[:], func(seat Seat) bool {
+		return a.Hears(seat) && a.fitnessOf(seat).known() && a.wouldFeed(seat)
 	})
 }
 

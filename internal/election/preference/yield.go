@@ -78,7 +78,7 @@ func (a *Advisor) weigh(elapsed time.Duration) {
 	case most == 0:
 		v.slow = false
 	}
-	a.fitness.Slow = v.slow
+	a.fitness.Slow = v.slow || a.wantsFeeder()
 }
 
 func (a *Advisor) noteCores(elapsed time.Duration) {
