@@ -25,6 +25,8 @@ type stream struct {
 	holding [knownRows]*row
 	// prepared says that its rows stay locked after it has left.
 	prepared bool
+	// aside says that it has lost its place in a queue that is too long.
+	aside bool
 	// admitted is the dispatch that gave it a backend.
 	admitted uint64
 	// started is when its last request went to PostgreSQL, and asked when that began to wait for its row.
@@ -64,7 +66,8 @@ type class struct {
 	inLine             entry[*class]
 	queued, held, slow int
 	// ended is when one of its streams last did.
-	ended time.Time
+	ended    time.Time
+	standing standing
 	// passed says that its first waiter cannot go in this dispatch.
 	passed bool
 }

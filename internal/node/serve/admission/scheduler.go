@@ -76,10 +76,12 @@ func (s *scheduler) arrive(now time.Time, st *stream) {
 	if len(f.waiters) == 0 {
 		f.moved, f.pace = now, 0
 	}
-	hopeless := time.Duration(len(f.waiters))*f.pace > st.Patience
+	// Only one who is in a hurry is refused at once: see overloadProof.
+	hopeless := st.Patience <= overloadProof && time.Duration(len(f.waiters))*f.pace > st.Patience
 	hopeless = hopeless || st.Joins && st.Kind.keyed() && s.refuses(now, &f.siege, len(f.waiters))
 	st.flow, st.inFlow.value, st.alarm.value, st.asked = f, st, st, now
 	f.class.role.streams++
+	f.class.standing.joined = now
 	f.waiters.set(&st.inFlow, s.retries.birth(now, st))
 	s.move(st, queued, now.Add(st.Patience))
 	s.dispatch(now)
@@ -217,6 +219,8 @@ func (s *scheduler) dispatch(now time.Time) {
 			s.crowded = append(s.crowded, f) // it is looked at again in the next tick
 			c.ready.drop(&f.inClass)
 			c.file()
+		case f.waiters.first().value.losesPlace(now):
+			s.setAside(now, f.waiters.first().value)
 		default:
 			s.lend(now, f.waiters.first().value)
 		}
@@ -242,6 +246,7 @@ func (s *scheduler) lend(now time.Time, st *stream) {
 		s.pulseRoom--
 	}
 	st.flow.notePace(now)
+	c.standing.note(now, st.queuedFor(now))
 	st.admitted, c.line.lacking = s.dispatches, false
 	c.role.noteHeld(now, 1)
 	s.start(now, st, true)

@@ -3,6 +3,8 @@ package admission
 import (
 	"slices"
 	"time"
+
+	"zoneproof/internal/terse"
 )
 
 // A transaction that comes to a hot row after it has begun under another key holds a backend while it waits, here or on
@@ -23,7 +25,7 @@ type siege struct {
 
 // refuses reports whether a queue is too long for one more. Its bound is what one key's own flow may hold, so that is never refused.
 func (s *scheduler) refuses(now time.Time, g *siege, length int) bool {
-	most := max(s.limits.Backends/2, 2*flowWidth)
+	most := max(s.limits.Backends/2, leastCrowd)
 	switch {
 	case length < most/2:
 		g.since = time.Time{}
@@ -35,10 +37,11 @@ func (s *scheduler) refuses(now time.Time, g *siege, length int) bool {
 
 // relieve refuses the last of a row's queue while that is too long, and the first once they have waited too long.
 func (s *scheduler) relieve(now time.Time, r *row) {
+	r.countThrong()
 	for len(r.waiting) > 0 {
 		i := len(r.waiting) - 1
 		if !s.refuses(now, &r.siege, r.running+i) {
-			if i = 0; !r.siege.ever || now.Sub(r.waiting[0].asked) < turnPatience {
+			if i = 0; !r.overdue(now) {
 				return
 			}
 		}
@@ -47,4 +50,14 @@ func (s *scheduler) relieve(now time.Time, r *row) {
 		s.move(st, resting, now.Add(slowAfter))
 		st.decide(ErrOverloaded)
 	}
+}
+
+// overdue reports whether the first of a row's queue has waited too long.
+func (r *row) overdue(now time.Time) bool {
+	waited := now.Sub(r.waiting[0].asked)
+	if r.siege.ever && waited >= turnPatience {
+		return true
+	}
+	patience := terse.Choose(now.Sub(r.moved) < explainedFor, turnPatience, stillPatience)
+	return r.keepsThrong() && (waited >= patience || r.throng.standing.expels(now, waited))
 }

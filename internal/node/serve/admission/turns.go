@@ -25,6 +25,7 @@ type row struct {
 	prepared bool
 	moved    time.Time
 	siege    siege
+	throng   throng
 }
 
 const (
@@ -65,7 +66,7 @@ func (s *scheduler) run(now time.Time, st *stream, id uint64) {
 	if len(r.waiting) == 1 {
 		r.moved = now
 	}
-	st.flow.contested = now
+	st.flow.contested, r.throng.standing.joined = now, now
 	s.move(st, parked, now.Add(slowAfter))
 }
 
@@ -84,6 +85,7 @@ func (s *scheduler) leaveRow(now time.Time, st *stream) {
 		return
 	}
 	st.row, r.holder, r.prepared, r.moved = nil, nil, false, now
+	r.throng.note(now, st)
 	if i := slices.Index(st.holding[:], nil); i >= 0 {
 		st.holding[i], r.holder = r, st
 	}
@@ -112,15 +114,19 @@ func (s *scheduler) forgetUnused(r *row) {
 
 func (s *scheduler) freeRows(now time.Time) {
 	for _, r := range s.rows {
-		if s.relieve(now, r); len(r.waiting) > 0 && now.Sub(r.moved) >= r.patience() {
+		if s.relieve(now, r); len(r.waiting) > 0 && now.Sub(r.moved) >= r.patience() && !r.keepsThrong() {
 			s.startGroup(now, r, len(r.waiting))
 		}
 	}
 }
 
 func (r *row) patience() time.Duration {
-	if r.holder == nil && !r.prepared || slices.ContainsFunc(r.waiting, func(st *stream) bool { return st.Timed }) {
+	if r.holder == nil && !r.prepared || r.hasTimed() {
 		return slowAfter
 	}
 	return explainedFor
+}
+
+func (r *row) hasTimed() bool {
+	return slices.ContainsFunc(r.waiting, func(st *stream) bool { return st.Timed })
 }
