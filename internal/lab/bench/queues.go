@@ -90,7 +90,7 @@ func (t *trial) slowShard(ctx context.Context, a *application, keys [][]int) err
 	return nil
 }
 
-// setApart pins a shard's primary to the first of the servers' cores, and all else to the others.
+// setApart pins a shard to the first of the servers' cores, and all else to the others. A primary by itself would hand over the lead.
 func (t *trial) setApart(ctx context.Context, shard int) error {
 	if t.Cores < 2 {
 		return errors.New("it needs at least two --cores")
@@ -105,11 +105,17 @@ func (t *trial) setApart(ctx context.Context, shard int) error {
 	for i := range rest {
 		rest[i] &^= own[i]
 	}
-	primary, err := t.ours.AwaitPrimary(ctx, shard, 0)
+	status, err := t.ours.Status(ctx)
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.pinTo(ctx, &rest), pin(&own, func() ([]int, error) { return withDescendants(server{pid: primary.PID}), nil }))
+	var seats []server
+	for _, p := range status.Processes {
+		if p.Seat != nil && p.Shard == shard {
+			seats = append(seats, server{pid: p.PID})
+		}
+	}
+	return errors.Join(t.pinTo(ctx, &rest), pin(&own, func() ([]int, error) { return pidsOf(descend(seats)), nil }))
 }
 
 // transfers slows two zones' links for a while, under transactions that each write two shards.

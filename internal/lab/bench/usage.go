@@ -68,8 +68,6 @@ func (t *trial) processes(ctx context.Context) ([]server, error) {
 	return descend(all), err
 }
 
-func withDescendants(s server) []int { return pidsOf(descend([]server{s})) }
-
 func pidsOf(servers []server) (pids []int) {
 	for _, s := range servers {
 		pids = append(pids, s.pid)
