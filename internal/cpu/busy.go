@@ -8,6 +8,9 @@ import (
 // FullShare is how Busy the cores are when they have nothing to spare.
 const FullShare = 0.85
 
+// Full says that they have had nothing to spare for about half a second.
+func Full() bool { return machine.share() >= FullShare }
+
 // Linux counts a core's time in steps of 10 ms, so a shorter look would see mostly rounding.
 const briefInterval = 40 * time.Millisecond
 

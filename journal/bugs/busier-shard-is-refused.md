@@ -1,12 +1,16 @@
-# On full cores, a router refuses the busier shard's requests (open)
+# On full cores, a router refused the busier shard's requests
 
-**How it shows.** Two sound shards shared three full cores, under a closed loop of 192 clients. [Up to 1,789 requests of a run](../decisions/settled-reads.md#figures) got 40001, as if their shard were overloaded.
+**How it showed.** We found it while timing reads. Two sound shards shared three full cores, under a closed loop of 192 clients. [Up to 1,789 requests of a run](../decisions/settled-reads.md#figures) got 40001, as if their shard were overloaded.
+An independent tester of overload also saw other keys' checkouts refused beside [a hot row that transactions reach under other keys](hot-row-under-other-keys.md).
 
-**Likely cause.** Shards that share full cores get like shares of them, so the whole queue forms at the one with more requests. To a router that looks like one slow shard that [fills a pool](../../docs/queues.md#in-the-router).
-A model with nothing else in it gives the same refusal.
+**Cause.** Shards that share full cores get like shares of them, so the whole queue forms at the one with more requests. To a router that looked like one slow shard that [fills a pool](../../docs/queues.md#in-the-router).
+Beside the hot row, it went by the transactions' first keys, and so blamed their waits on the whole shard.
 
-It also happens beside [a hot row that transactions reach under other keys](hot-row-under-other-keys.md). The router goes by their first keys, and so blames their waits on the whole shard.
+**Fix.** A primary's status says whether its machine is full. While most are, a router measures each shard's requests against that shard's own usual wait, so only a key or a statement can be slow.
+If a shard does then hold up a pool, the other machines fall idle, and the usual rules return. Requests that begin with one statement also have [a lane of their own](../decisions/pools.md#the-rules-now).
 
-**Not fixed.** A router sees only waits, which don't tell a shard's own trouble from its machine's.
+**What could not work.** Waits alone don't tell. Until the first refusal, a closed loop and a pool with a long queue send a router the same requests at the same times.
 
-**Test.** `TestTheBusierShardOfAFullMachineIsNotRefused`, which runs that model against the router's own rules, is expected to fail.
+**Cost.** A status has one more field, which 0.4.0 ignores and never sets. On one full machine, a shard that takes most of the cores is not refused for the others' sake.
+
+**Tests.** `TestTheBusierShardOfAFullMachineIsNotRefused` and `TestASlowStatementIsNotBlamedOnItsShard`.

@@ -1,4 +1,4 @@
-// Package share keeps one slow shard or key from filling an application's pool.
+// Package share keeps slow shards and keys from filling an application's pool.
 //
 // An application has one pool for all shards, and its requests wait for a connection in
 // order. If one shard is slow, its requests soon hold every connection, and the others
@@ -6,10 +6,10 @@
 // a connection back. But a refusal costs CPU and brings a retry, so it must help someone.
 // A request is refused only if all of these hold:
 //
-//   - Its shard or key has for a while been much slower than the others. When all are
-//     slow, the best place to wait is the application's own queue.
-//   - Such requests hold at least half of its pool, and little of the rest is free.
-//   - The pool is also used for other shards or keys.
+//   - Its shard, statement or key has for a while been much slower than the others. When all
+//     are slow or short of cores, the best place to wait is the application's own queue.
+//   - Such requests hold more than that shard's share of its pool, and little of the rest is spare.
+//   - The pool is also used for other shards or keys, which are being served.
 //   - It is a pool. Clients that connect for each piece of work wait for no connection.
 //
 // The package has no I/O and no clock of its own.
@@ -17,8 +17,7 @@ package share
 
 import (
 	"errors"
-	"math"
-	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,15 +25,15 @@ import (
 )
 
 const (
-	// memory is how long it counts that a lane was slow, or that a pool had several uses.
+	// tick is the time between two looks at the visits that are waiting.
+	tick = 50 * time.Millisecond
+	// memory is how long it counts that a shard had some pace, or that a pool had several uses.
 	memory = 2 * time.Second
-	// crowd is how many requests a lane must have in it to be blamed. A few slow ones fill no pool.
+	// crowd is how many requests a router must have in slow lanes to refuse any. A few fill no pool.
 	crowd = 8
-	// A key that a lock has stopped ends no requests, so nothing shows that it is slow. Those
-	// that would fill a pool therefore wait for a backend only this long.
+	// A key that a lock has stopped can fill a pool before it is found slow, and then no request comes
+	// that could be refused. Those that would fill it therefore wait for a backend only this long.
 	crowdedPatience = 500 * time.Millisecond
-	// No pool closes a connection this soon as a rule.
-	youth = 10 * time.Second
 )
 
 // The refusals.
@@ -43,57 +42,12 @@ var (
 	ErrShard = errors.New("the shard is overloaded, and its requests are filling this client's pool")
 )
 
-// PoolID is what the connections of one pool have in common, as far as a router can see.
-type PoolID struct {
-	Host              netip.Addr
-	Role, Application string
-	Replicas          bool
-}
-
-type pool struct {
-	id PoolID
-	// Of its connections, busy ones are in a transaction, and stuck ones in a slow lane.
-	size, busy, stuck int
-	// When a connection last went from one key to another, and from a slow lane to a quick one.
-	varied, mixed time.Time
-	// churn counts the connections that closed in their youth, as of churned. It fades over that time.
-	churn   float64
-	churned time.Time
-}
-
-func (p *pool) churnAt(now time.Time) float64 {
-	return p.churn * math.Exp(-now.Sub(p.churned).Seconds()/youth.Seconds())
-}
-
-// keeps reports whether the connections are kept for reuse, as a real pool's are.
-func (p *pool) keeps(now time.Time) bool { return 2*p.churnAt(now) < float64(p.size) }
-
-// filledBy leaves a lane up to two thirds of a pool that nothing else wants, and half of any.
-func (p *pool) filledBy(connections int) bool {
-	free := p.size - p.busy - 1
-	return 2*connections >= p.size && connections > 2*free
-}
-
-// Connection is one client's. The zero value is ready.
-type Connection struct {
-	pool          *pool
-	visits, stuck int
-	since         time.Time
-	// Some pools close a connection after any error, so one that may have been refused shows no churn.
-	refused bool
-	// These describe its last request.
-	shard   int
-	key     uint64
-	wasSlow bool
-}
-
 // Request is the start of a transaction's work on one shard.
 type Request struct {
-	Pool  PoolID
 	Shard int
 	Kind  Kind
 	// Key is zero for none. Statement tells apart transactions that begin differently, since
-	// they may well want different rows of the key.
+	// they may well want different rows.
 	Key, Statement uint64
 	// FanOut marks a part of a statement that also waits for other shards.
 	FanOut bool
@@ -101,170 +55,205 @@ type Request struct {
 	Joins bool
 	// Epoch is the shard's, or zero while it has no primary that admits requests.
 	Epoch wal.Epoch
+	// Full says that this primary's machine has no cores to spare.
+	Full bool
 }
 
-// Visit lasts from a Request until the transaction leaves the shard. The zero value is none.
-type Visit struct {
-	// Waited is how long it has waited for the shard, as against its client.
-	Waited time.Duration
-	// Overloaded says that the shard refused it.
-	Overloaded bool
-	// Patience, if set, is how long it may wait for a backend.
-	Patience time.Duration
-
-	referee    *Referee
-	connection *Connection
-	// key is nil unless the visit writes one. Typical says that its wait tells of the shard's.
-	shard, key *lane
-	typical    bool
-	keyID      uint64
-	kind       Kind
-	stuck      bool
+// laneID names a shard's requests that begin with one statement, on one key or on any.
+type laneID struct {
+	shard          int
+	kind           Kind
+	statement, key uint64
 }
 
 // Referee watches all of a router's clients.
 type Referee struct {
-	mu    sync.Mutex
-	pools map[PoolID]*pool
-	lanes
+	mu sync.Mutex
+	cluster
+	pools pools
+	// lanes has those of keys and statements, for as long as they have visits or a debt.
+	lanes map[laneID]*lane
+	// Of the visits, stuck ones are in slow lanes.
+	visits []*Visit
+	stuck  int
+	ticked time.Time
 }
 
 // New makes a Referee.
 func New(shards int) *Referee {
-	r := &Referee{pools: map[PoolID]*pool{}, lanes: lanes{keys: map[uint64]*lane{}}}
+	r := &Referee{pools: pools{}, lanes: map[laneID]*lane{}}
 	r.grow(shards)
 	return r
 }
 
-// Enter admits a request, or fails with ErrKey or ErrShard.
-func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, error) {
+// Join counts a connection in its pool, between transactions. Many pools leave some unused until the rest are taken.
+func (r *Referee) Join(now time.Time, c *Connection, id PoolID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pools.place(now, c, id)
+}
+
+// Enter begins a visit in v, which must be none, or fails with ErrKey or ErrShard.
+func (r *Referee) Enter(now time.Time, v *Visit, c *Connection, request Request) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.grow(request.Shard + 1)
-	p, s := r.poolOf(now, c, request.Pool), r.shards[request.Shard]
-	v := Visit{referee: r, connection: c, shard: &s.lanes[request.Kind], kind: request.Kind}
-	if request.Kind == Write && request.Key != 0 {
-		v.keyID = request.Key + request.Statement
-		v.key = r.keys[v.keyID]
+	if c.pool == nil {
+		r.pools.place(now, c, PoolID{})
 	}
-	slow, refusal := r.slowLane(now, &v)
-	c.note(now, request, slow != nil)
+	p, s := c.pool, r.shards[request.Shard]
+	if s.note(now, &request); now.Sub(r.ticked) >= tick {
+		r.tick(now)
+	}
+	p.use(now, c, r.trip())
+	*v = Visit{connection: c, shard: request.Shard, kind: request.Kind}
+	r.findLanes(now, v, &request)
+	slow := r.slow(v)
+	c.note(now, &request, slow)
 
-	// A failover's backlog is held, however long it is (rule 13).
-	refusable := !s.recovering(now, request.Epoch) && !r.upheaval && !request.Joins
-	if refusable && slow != nil && slow.visits >= crowd && p.filledBy(p.stuck) && now.Sub(p.mixed) < memory && p.keeps(now) {
-		slow.suspected, c.refused = now, true
-		return Visit{}, refusal
+	refusable := !r.holds(now, s) && !request.Joins
+	if refusable && slow && r.stuck >= crowd && p.overdrawn(v.shard, len(r.shards)) && p.shared(now) && p.pressed(now) {
+		p.ranOut, c.refused = now, true
+		return v.refuse(now)
 	}
-	if v.key == nil && v.keyID != 0 {
-		v.key = new(lane)
-		r.keys[v.keyID] = v.key
+	r.admit(now, v)
+	if slow {
+		r.stick(v, 1)
 	}
-	if v.key != nil {
-		v.key.visits++
-		if refusable && v.key.visits > crowd && p.filledBy(v.key.visits) && now.Sub(p.varied) < memory && p.keeps(now) {
-			v.Patience = crowdedPatience
-		}
+	if key := v.lanes[ofKey]; refusable && key != nil && key.visits > crowd && p.filledBy(key.visits) && now.Sub(p.varied) < memory && p.keeps(now) {
+		v.Patience = crowdedPatience
 	}
-	// Others may be waiting for a row, or for another shard.
-	v.typical = !request.FanOut && (v.key == nil || v.key.visits == 1)
-	v.stuck = slow != nil
-	v.count(1)
-	return v, nil
+	return nil
 }
 
-func (r *Referee) slowLane(now time.Time, v *Visit) (*lane, error) {
-	switch usual := r.usual(now, v.kind); {
-	case v.key != nil && v.key.slow(now, usual):
-		return v.key, ErrKey
-	case v.shard.slow(now, usual):
-		return v.shard, ErrShard
-	}
-	return nil, nil
-}
-
-// note looks for signs that a connection's pool has several uses.
-func (c *Connection) note(now time.Time, request Request, slow bool) {
-	if request.FanOut {
+// findLanes makes none, since the request may yet be refused.
+func (r *Referee) findLanes(now time.Time, v *Visit, request *Request) {
+	if v.fanOut = request.FanOut; v.fanOut {
 		return
 	}
-	if request.Shard != c.shard || request.Key != c.key {
-		if c.shard >= 0 {
-			c.pool.varied = now
+	v.id, v.lanes[ofShard] = laneID{shard: v.shard, kind: v.kind, statement: request.Statement}, &r.shards[v.shard].lanes[v.kind]
+	v.lanes[ofShard].forget(now)
+	v.lanes[ofStatement] = r.lanes[v.id]
+	if v.kind == Write && request.Key != 0 {
+		v.id.key = request.Key
+		v.lanes[ofKey] = r.lanes[v.id]
+	}
+}
+
+// slow goes by the shard's other requests for a part of a fan-out, whose own wait may be for another shard.
+func (r *Referee) slow(v *Visit) bool {
+	if v.fanOut {
+		return r.shards[v.shard].stuck[v.kind] > 0
+	}
+	return slices.ContainsFunc(v.lanes[:], func(l *lane) bool { return l != nil && l.slow() })
+}
+
+func (r *Referee) admit(now time.Time, v *Visit) {
+	v.referee, v.index, r.visits = r, len(r.visits), append(r.visits, v)
+	v.connection.count(now, 1)
+	v.widest = ofShard
+	for width, id := range v.passingLanes {
+		if v.lanes[width] == nil {
+			v.lanes[width] = new(lane)
+			r.lanes[id] = v.lanes[width]
 		}
-		if c.wasSlow && !slow {
-			c.pool.mixed = now
+		if v.lanes[width].visits++; v.lanes[width].visits > 1 {
+			v.widest = min(v.widest, width)
 		}
 	}
-	c.shard, c.key, c.wasSlow = request.Shard, request.Key, slow
+}
+
+// tick judges the visits that have not ended.
+func (r *Referee) tick(now time.Time) {
+	r.ticked = now
+	r.survey(now)
+	for id, l := range r.lanes {
+		l.forget(now)
+		r.dropIfClear(id, l)
+	}
+	for _, v := range r.visits {
+		if wait, allowance := v.waiting(now), r.allowance(now, v); allowance > 0 && wait > allowance {
+			v.late(now, wait, allowance)
+			// A stall that stops the whole pool is over before anything could be refused.
+			if now.Sub(v.connection.pool.served) < 2*tick {
+				v.stand(now, wait)
+			}
+		}
+		if !v.stuck && r.slow(v) {
+			r.stick(v, 1)
+		}
+	}
+}
+
+func (r *Referee) dropIfClear(id laneID, l *lane) {
+	if l.visits == 0 && l.debt == 0 {
+		delete(r.lanes, id)
+	}
+}
+
+// allowance is zero if a visit's wait says nothing of its lanes.
+func (r *Referee) allowance(now time.Time, v *Visit) time.Duration {
+	s := r.shards[v.shard]
+	if v.fanOut || r.holds(now, s) {
+		return 0
+	}
+	return v.allowance(r.usual(s, v.kind))
+}
+
+// stick counts a visit as stuck, or takes it off.
+func (r *Referee) stick(v *Visit, n int) {
+	v.stuck = n > 0
+	r.stuck += n
+	v.connection.pool.stick(v.shard, n)
+	if !v.fanOut {
+		r.shards[v.shard].stuck[v.kind] += n
+	}
 }
 
 // Leave ends a visit, and may be repeated.
 func (v *Visit) Leave(now time.Time) {
-	r := v.referee
+	r, c := v.referee, v.connection
 	if r == nil {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	usual := r.usual(now, v.kind)
-	if v.typical && v.Waited > 0 {
-		v.shard.observe(now, v, usual)
+	if v.waited > 0 {
+		r.judge(now, v)
 	}
-	if v.key != nil {
-		v.key.observe(now, v, usual)
-		if v.key.visits--; v.key.visits == 0 {
-			delete(r.keys, v.keyID)
-		}
+	for width, id := range v.passingLanes {
+		v.lanes[width].visits--
+		r.dropIfClear(id, v.lanes[width])
 	}
-	v.connection.refused = v.Overloaded
-	v.count(-1)
+	if v.stuck {
+		r.stick(v, -1)
+	}
+	last := len(r.visits) - 1
+	r.visits[last].index = v.index
+	r.visits[v.index], r.visits[last], r.visits = r.visits[last], nil, r.visits[:last]
+	c.refused = v.Overloaded
+	c.count(now, -1)
 	*v = Visit{}
 }
 
-// count adds a visit to its shard and its connection's pool, or takes it off.
-func (v *Visit) count(n int) {
-	c, p := v.connection, v.connection.pool
-	v.shard.visits += n
-	p.busy += min(c.visits+n, 1) - min(c.visits, 1)
-	c.visits += n
-	if v.stuck {
-		p.stuck += min(c.stuck+n, 1) - min(c.stuck, 1)
-		c.stuck += n
+// judge takes the whole wait of a visit. A quick refusal by the shard is no sign of health.
+func (r *Referee) judge(now time.Time, v *Visit) {
+	if !v.fanOut && v.widest > ofKey && !v.Overloaded {
+		r.shards[v.shard].paces[v.kind].observe(now, v.waited, r.medians[v.kind])
 	}
-}
-
-// poolOf moves a connection only between transactions.
-func (r *Referee) poolOf(now time.Time, c *Connection, id PoolID) *pool {
-	if c.pool != nil && (c.pool.id == id || c.visits > 0) {
-		return c.pool
+	switch allowance := r.allowance(now, v); {
+	case allowance == 0:
+	case v.waited > allowance:
+		v.late(now, v.waited, allowance)
+	case !v.Overloaded:
+		v.prompt(allowance)
+		v.connection.pool.served = now
 	}
-	r.unpool(c)
-	p := r.pools[id]
-	if p == nil {
-		p = &pool{id: id}
-		r.pools[id] = p
-	}
-	p.size++
-	*c = Connection{pool: p, shard: -1, since: now}
-	return p
 }
 
 // Close forgets a connection, whose visits must have ended.
 func (r *Referee) Close(now time.Time, c *Connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := c.pool; p != nil && !c.refused && now.Sub(c.since) < youth {
-		p.churn, p.churned = p.churnAt(now)+1, now
-	}
-	r.unpool(c)
-}
-
-func (r *Referee) unpool(c *Connection) {
-	if c.pool == nil {
-		return
-	}
-	if c.pool.size--; c.pool.size == 0 {
-		delete(r.pools, c.pool.id)
-	}
+	r.pools.close(now, c)
 }

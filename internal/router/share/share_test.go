@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 )
 
@@ -19,19 +18,27 @@ const (
 	trip, refusalTrip = 4 * ms, ms
 )
 
-// sale is applications with first-come pools in front of shards, a millisecond at a time.
-type sale struct {
-	*Referee
+// timeline passes a millisecond at a time.
+type timeline struct {
 	random  *rand.Rand
 	elapsed time.Duration
 	later   map[time.Duration][]func()
+}
+
+func newTimeline() timeline {
+	return timeline{random: rand.New(rand.NewPCG(1, 2)), later: map[time.Duration][]func(){}}
+}
+
+// sale is applications with first-come pools in front of shards.
+type sale struct {
+	*Referee
+	timeline
 	// A shard, and a key, serves one request at a time. These say how long each takes, and until when it is busy.
 	cost, busy map[any]time.Duration
 	epochs     [shards]wal.Epoch
 }
 
 type application struct {
-	id      PoolID
 	idle    []*Connection
 	waiting []func(*Connection)
 }
@@ -43,7 +50,7 @@ type buyers struct {
 
 func newSale() *sale {
 	return &sale{
-		Referee: New(shards), random: rand.New(rand.NewPCG(1, 2)), later: map[time.Duration][]func(){},
+		Referee: New(shards), timeline: newTimeline(),
 		cost: map[any]time.Duration{}, busy: map[any]time.Duration{}, epochs: [shards]wal.Epoch{1, 1, 1, 1},
 	}
 }
@@ -56,14 +63,14 @@ func newApplication(size int) *application {
 	return a
 }
 
-func (s *sale) now() time.Time { return time.Unix(1e9, 0).Add(s.elapsed) }
+func (s *timeline) now() time.Time { return origin.Add(time.Hour + s.elapsed) }
 
-func (s *sale) after(d time.Duration, do func()) {
+func (s *timeline) after(d time.Duration, do func()) {
 	at := (s.elapsed + d + ms).Truncate(ms)
 	s.later[at] = append(s.later[at], do)
 }
 
-func (s *sale) run(span time.Duration, eachMillisecond func()) {
+func (s *timeline) run(span time.Duration, eachMillisecond func()) {
 	for end := s.elapsed + span; s.elapsed < end; s.elapsed += ms {
 		for _, do := range s.later[s.elapsed] {
 			do()
@@ -92,12 +99,24 @@ func (a *application) release(c *Connection) {
 	}
 }
 
+func (s *sale) enter(c *Connection, request Request) (*Visit, error) {
+	v := new(Visit)
+	err := s.Enter(s.now(), v, c, request)
+	v.Wait(s.now())
+	return v, err
+}
+
 // buy makes one request, with three tries.
-func (s *sale) buy(a *application, b *buyers, key uint64) {
+func (s *sale) buy(a *application, b *buyers, key uint64) { s.ask(a, b, key, Write, 0) }
+
+// statement is one that all its requests wait for, whatever their keys.
+type statement uint64
+
+func (s *sale) ask(a *application, b *buyers, key uint64, kind Kind, first statement) {
 	due, shard, tries := s.elapsed, int(key%shards), 0
 	var try func(*Connection)
 	try = func(c *Connection) {
-		visit, err := s.Enter(s.now(), c, Request{Pool: a.id, Shard: shard, Key: key, Epoch: s.epochs[shard]})
+		visit, err := s.enter(c, Request{Shard: shard, Kind: kind, Key: key, Statement: uint64(first), Epoch: s.epochs[shard]})
 		if tries++; err != nil {
 			b.refused++
 			s.after(refusalTrip, func() { a.release(c) })
@@ -106,8 +125,9 @@ func (s *sale) buy(a *application, b *buyers, key uint64) {
 			}
 			return
 		}
-		visit.Waited = trip + max(s.serve(shard), s.serve(key), s.serve(machine))
-		s.after(visit.Waited, func() {
+		wait := trip + max(s.serve(shard), s.serve(key), s.serve(first), s.serve(machine))
+		s.after(wait, func() {
+			visit.Waited(wait)
 			visit.Leave(s.now())
 			b.waits = append(b.waits, s.elapsed-due)
 			a.release(c)
@@ -130,6 +150,9 @@ const hotKey, machine = uint64(shards), "that all shards share"
 
 // warm shows the referee what is usual.
 func (s *sale) warm(a *application) {
+	for _, c := range a.idle {
+		s.Join(s.now(), c, PoolID{})
+	}
 	s.run(time.Second, func() { s.buy(a, new(buyers), s.keyOn(0, 1, 2, 3)) })
 }
 
@@ -172,6 +195,40 @@ func TestASlowShardLeavesThePoolToTheOthers(t *testing.T) {
 	require.Zero(t, slow.refused, "once it has recovered")
 }
 
+// The first statement's transactions go on to a hot row, or read a table that is locked.
+func TestASlowStatementIsNotBlamedOnItsShard(t *testing.T) {
+	for _, kind := range []Kind{Write, Read} {
+		s, a := newSale(), newApplication(64)
+		s.warm(a)
+		s.cost[statement(1)] = 2 * ms
+		var slow, others buyers
+		s.run(10*time.Second, func() {
+			if s.ask(a, &slow, s.keyOn(0), kind, 1); s.elapsed%(5*ms) == 0 {
+				s.ask(a, &others, s.keyOn(0, 1, 2, 3), kind, 2)
+			}
+		})
+		require.Less(t, slices.Max(others.waits), 250*ms)
+		require.Zero(t, others.refused)
+	}
+}
+
+func TestAShardThatAnswersNothingLeavesThePoolToTheOthers(t *testing.T) {
+	s, a := newSale(), newApplication(64)
+	s.warm(a)
+	s.cost[0] = time.Minute
+	var stopped, others buyers
+	s.run(5*time.Second, func() {
+		if s.elapsed%(20*ms) == 0 {
+			s.buy(a, &stopped, s.keyOn(0))
+		}
+		s.buy(a, &others, s.keyOn(1, 2, 3))
+	})
+	require.Greater(t, len(others.waits), 4990)
+	require.Zero(t, others.refused)
+	_, err := s.enter(a.idle[0], Request{Shard: 0, FanOut: true, Epoch: 1})
+	require.ErrorIs(t, err, ErrShard, "nor may a statement on all shards wait for it")
+}
+
 // Two sound shards take turns on one core, and a closed loop sends the first two requests in three.
 func TestTheBusierShardOfAFullMachineIsNotRefused(t *testing.T) {
 	s, a := newSale(), newApplication(64)
@@ -181,13 +238,13 @@ func TestTheBusierShardOfAFullMachineIsNotRefused(t *testing.T) {
 	ask = func(c *Connection) {
 		key, asked := s.keyOn(0, 0, 1), s.elapsed
 		shard := int(key % shards)
-		visit, err := s.Enter(s.now(), c, Request{Pool: a.id, Shard: shard, Key: key, Epoch: 1})
+		visit, err := s.enter(c, Request{Shard: shard, Key: key, Epoch: 1, Full: true})
 		if err != nil {
 			refusal = err
 			return
 		}
 		queues[shard] = append(queues[shard], func() {
-			visit.Waited = s.elapsed - asked
+			visit.Waited(s.elapsed - asked)
 			visit.Leave(s.now())
 			ask(c)
 		})
@@ -205,7 +262,7 @@ func TestTheBusierShardOfAFullMachineIsNotRefused(t *testing.T) {
 			queues[turn] = queues[turn][1:]
 		}
 	})
-	knownbug.Expect(t, "busier-shard-is-refused", refusal, ErrShard.Error())
+	require.NoError(t, refusal)
 }
 
 func TestNothingIsRefusedIfThatHelpsNobody(t *testing.T) {
@@ -238,6 +295,23 @@ func TestNothingIsRefusedIfThatHelpsNobody(t *testing.T) {
 				s.buy(a, b, s.keyOn(1))
 			}
 		},
+		"a shard stalls, and the whole pool with it": func(s *sale, a *application, b *buyers) func() {
+			return func() {
+				if s.elapsed%time.Second == 0 {
+					s.busy[0] = s.elapsed + 600*ms
+				}
+				s.buy(a, b, s.keyOn(0))
+				s.buy(a, b, s.keyOn(1, 2, 3))
+			}
+		},
+		"every shard stalls, and the pool fills slowly": func(s *sale, a *application, b *buyers) func() {
+			s.busy[machine] = s.elapsed + 2*time.Second
+			return func() {
+				if s.elapsed%(20*ms) == 0 {
+					s.buy(a, b, s.keyOn(0, 1, 2, 3))
+				}
+			}
+		},
 		"a new primary has a backlog": func(s *sale, a *application, b *buyers) func() {
 			s.cost[0] = 2 * ms
 			return func() {
@@ -262,9 +336,9 @@ func TestAStoppedKeysWaitersGetAShortDeadline(t *testing.T) {
 	s, a := newSale(), newApplication(16)
 	s.warm(a)
 	s.run(time.Second, func() {})
-	var visits []Visit
+	var visits []*Visit
 	for _, c := range a.idle {
-		visit, err := s.Enter(s.now(), c, Request{Key: hotKey, Epoch: 1})
+		visit, err := s.enter(c, Request{Key: hotKey, Epoch: 1})
 		require.NoError(t, err)
 		visits = append(visits, visit)
 	}
@@ -274,7 +348,7 @@ func TestAStoppedKeysWaitersGetAShortDeadline(t *testing.T) {
 		visits[i].Leave(s.now())
 		s.Close(s.now(), c)
 	}
-	require.Empty(t, s.keys)
+	require.Empty(t, s.lanes)
 	require.Empty(t, s.pools)
 }
 
@@ -284,11 +358,12 @@ func TestClientsWithNoPoolAreNeverRefused(t *testing.T) {
 		s, refused := newSale(), 0
 		var work func(c *Connection)
 		request := func(c *Connection, shard int, wait time.Duration, then func()) {
-			visit, err := s.Enter(s.now(), c, Request{Shard: shard, Kind: Read, Epoch: 1})
-			if visit.Waited = wait; err != nil {
+			visit, err := s.enter(c, Request{Shard: shard, Kind: Read, Epoch: 1})
+			if err != nil {
 				refused++
 			}
 			s.after(wait, func() {
+				visit.Waited(wait)
 				visit.Leave(s.now())
 				then()
 			})
@@ -325,4 +400,22 @@ func TestTheBacklogOfALostZoneIsHeldOnTheSurvivingShardsToo(t *testing.T) {
 	require.Zero(t, hot.refused)
 	s.run(2*time.Second, sell)
 	require.NotZero(t, hot.refused, "by now it is no backlog")
+}
+
+func TestAShardThatALostZoneLeavesStarvedIsRefusedAfterTheFailover(t *testing.T) {
+	s, a := newSale(), newApplication(256)
+	s.warm(a)
+	s.cost[0], s.epochs[0] = 20*ms, 2
+	var starved, others buyers
+	sell := func() {
+		if s.elapsed%(10*ms) == 0 {
+			s.buy(a, &starved, s.keyOn(0))
+		}
+		s.buy(a, &others, s.keyOn(1, 2, 3))
+	}
+	s.run(recovery, sell)
+	require.Zero(t, starved.refused)
+	s.run(2900*ms, sell)
+	require.NotZero(t, starved.refused)
+	require.Less(t, slices.Max(others.waits), 2*trip)
 }

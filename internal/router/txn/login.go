@@ -43,6 +43,7 @@ func (co *Coordinator) Start(login Login) error {
 	}
 	ask := !login.AdminOnly && !login.Unconfirmed && co.fleet.Shard(co.AvailableShard(0)).Admitting
 	provisional := login.Unconfirmed || !ask && !login.AdminOnly && !login.TakenOver
+	defer co.joinPool()
 	return co.Config.Start(login.Settings, stored, guc.Checks{Ask: ask, Moved: login.TakenOver, Provisional: provisional, AdminOnly: login.AdminOnly})
 }
 

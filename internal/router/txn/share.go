@@ -31,7 +31,6 @@ func (x *exchange) visit() (err error) {
 	// Away from shard 0, work with no key is a step of a merge, which any shard could have taken.
 	fanOut := p.open.Scope == wire.ManyShards || p.open.Scope == wire.NoKey && p.shard != 0
 	request := share.Request{
-		Pool:  share.PoolID{Host: co.host, Role: p.open.Role, Application: co.application, Replicas: co.Settings().Replica},
 		Shard: p.shard, Kind: share.Read, Key: p.open.Key, FanOut: fanOut, Joins: p.open.Joins,
 	}
 	if p.replica {
@@ -39,17 +38,17 @@ func (x *exchange) visit() (err error) {
 	} else if p.open.Begin != "" || x.has(wire.Writes) {
 		request.Kind = share.Write
 	}
-	if request.Kind == share.Write {
+	if !fanOut {
 		request.Statement = uint64(wire.OpeningOf(0, x.request.Steps))
 	}
 	if request.Kind == share.Write && p.open.Scope == wire.OneKey && !p.open.Joins {
 		x.ticket.Born = co.seniority.begin(x.ticket.Arrived, p.shard, wire.OpeningOf(p.open.Key, x.request.Steps))
 	}
 	if shard := co.fleet.Shard(p.shard); shard.Admitting {
-		request.Epoch = shard.Epoch
+		request.Epoch, request.Full = shard.Epoch, shard.Full
 	}
 	p.visit.Leave(x.started)
-	p.visit, err = co.referee.Enter(x.started, &co.pooled, request)
+	err = co.referee.Enter(x.started, &p.visit, &co.pooled, request)
 	if p.open.Patience = p.visit.Patience; err != nil {
 		co.seniority = seniority{} // a refusal is meant to let others go first
 	}
@@ -79,10 +78,18 @@ func (x *exchange) noteWait(reply *wire.Reply) {
 	x.co.writes = x.co.writes || reply.Wrote
 	x.co.heard.note(x.part.shard, now)
 	x.co.HearTime(reply, x.started, now)
-	x.part.visit.Waited += now.Sub(x.started)
+	x.part.visit.Waited(now.Sub(x.started))
 	x.co.activity.Waited(activity.Wait{For: endNames[x.request.End], Shard: x.part.shard, Began: x.started, Ended: now})
 	if x.part.visit.Overloaded = reply.Outcome == wire.Overloaded; x.part.visit.Overloaded {
 		x.co.seniority = seniority{}
+	}
+}
+
+// joinPool follows a login and each transaction, which may have changed the role or where reads go.
+func (co *Coordinator) joinPool() {
+	if id := (share.PoolID{Host: co.host, Role: co.role.Name, Application: co.application, Replicas: co.Settings().Replica}); id != co.pool {
+		co.pool = id
+		co.referee.Join(time.Now(), &co.pooled, id)
 	}
 }
 
@@ -90,6 +97,7 @@ func (x *exchange) noteWait(reply *wire.Reply) {
 type origin struct {
 	host        netip.Addr
 	application string
+	pool        share.PoolID
 	pooled      share.Connection
 	// writes says that it has ever done so.
 	writes    bool

@@ -318,6 +318,7 @@ func (co *Coordinator) endTransaction(committed bool) {
 	co.ends++
 	co.Tx = transaction{parts: co.Tx.parts, shards: co.Tx.shards[:0]}
 	co.Config.End(committed)
+	co.joinPool()
 	co.token.End(committed)
 	co.Channels.End(committed)
 	co.carried.endTransaction()
