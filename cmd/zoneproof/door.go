@@ -18,6 +18,7 @@ import (
 	"zoneproof/internal/observe"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/socket"
+	"zoneproof/internal/sysmon"
 	"zoneproof/internal/topology"
 )
 
@@ -59,6 +60,7 @@ It moves each session to another router when its own is lost, slow or stopping.`
 			go observe.Listener{Name: "metrics", Address: metricsAddress, Log: config.Log}.Serve(cmd.Context(), observe.Handler(d.Metrics()))
 		}
 		go cpu.FitThreads(cmd.Context())
+		go sysmon.Calm(cmd.Context())
 		config.Log.Info("serving clients", "address", listener.Addr())
 		d.Serve(cmd.Context(), listener)
 		return nil

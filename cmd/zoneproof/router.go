@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/router"
+	"zoneproof/internal/sysmon"
 )
 
 func routerCommand() *cobra.Command {
@@ -25,6 +26,7 @@ On SIGUSR1 it stops listening, serves the clients that it has, and ends when the
 	// Common pools keep a connection for an hour at most.
 	linger := cmd.Flags().Duration("linger", 75*time.Minute, "how long after SIGUSR1 it waits for its clients to leave")
 	return asProcess(cmd, config.Router, func(p *config.Process) error {
+		go sysmon.Calm(cmd.Context())
 		ctx, stop := context.WithCancel(cmd.Context())
 		defer stop()
 		retire := make(chan os.Signal, 1)
