@@ -38,7 +38,8 @@ var queries = []struct{ start, part, replacement string }{
 			UNION ALL SELECT oid, tableoid, 0, 'i', proacl FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
 			UNION ALL SELECT oid, tableoid, 0, 'i', relacl FROM pg_class WHERE oid < 16384 AND relacl IS NOT NULL) AS first_privileges`,
 	},
-	{"SELECT rolname, unnest(setconfig) FROM pg_db_role_setting s, pg_roles r ", " WHERE ", " WHERE rolname !~ '^zoneproof_' AND "},
+	// Its table may have been replaced by the stored settings.
+	{"SELECT rolname, unnest(setconfig) FROM ", " r WHERE setrole = r.oid AND setdatabase = '", " r WHERE rolname !~ '^zoneproof_' AND setrole = r.oid AND setdatabase = '"},
 	// Users can make neither of these.
 	{"SELECT e.tableoid, e.oid, evtname, ", "FROM pg_event_trigger e", "FROM pg_event_trigger e WHERE false"},
 	{"SELECT p.tableoid, p.oid, p.pubname, ", "FROM pg_publication p", "FROM pg_publication p WHERE false"},
