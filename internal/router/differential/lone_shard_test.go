@@ -65,9 +65,10 @@ func TestALoneShardsDefinitionsOutlastItsGrowth(t *testing.T) {
 
 func testAJoinNamesDefinitions(t *testing.T, cluster *devtest.Cluster, join func() error) {
 	c := connect(t, cluster.URL(0))
-	c.must("CREATE TABLE rota (id int PRIMARY KEY, region text, pay numeric, hours float8, notes json)")
+	c.must("CREATE TABLE rota (id int PRIMARY KEY, region text, pay numeric, hours float8, notes json, code varchar(9), days int)")
 	orders := []string{
 		"region = (SELECT region FROM rota ORDER BY hours LIMIT 1)", "k = (SELECT pay FROM rota LIMIT 1)", "region = (SELECT notes::text FROM rota LIMIT 1)",
+		"region = (SELECT string_agg(code, ',') FROM rota)", "k < (SELECT corr(days, days + 1) FROM rota)",
 		"region = (SELECT DISTINCT region FROM rota LIMIT 1)", "region = (SELECT region FROM rota GROUP BY region LIMIT 1)", "k < (SELECT sum(hours) FROM rota)",
 		"region = (SELECT string_agg(region, ',') FROM rota)", "region = (SELECT DISTINCT ON (hours) region FROM rota LIMIT 1)",
 		"region = (ARRAY(SELECT r.region FROM rota r JOIN shifts s USING (id)))[1]", "region = (SELECT r::text FROM rota r LIMIT 1)",
@@ -104,7 +105,10 @@ func testDefinitionsOfABlock(t *testing.T, url string) {
 	require.Equal(t, [][]string{{"announce", "{work_mem=9MB}"}}, c.must("SELECT proname, proconfig FROM pg_proc WHERE proname IN ('draft', 'announce', 'passing')"))
 	c.must("UPDATE accounts SET at = NULL")
 	require.Equal(t, [][]string{{"1", "t"}}, c.must("SELECT count(DISTINCT at), min(at) > now() FROM accounts"))
-	c.refused("DO $$ BEGIN CREATE POLICY late ON tickets USING (region = (SELECT region FROM shifts LIMIT 1)); END $$")
+	c.must("DO $$ BEGIN DROP POLICY on_duty ON tickets; CREATE POLICY on_duty ON tickets USING (region = (SELECT region FROM shifts LIMIT 1)); END $$")
+	require.Equal(t, [][]string{{"1"}}, c.must("SELECT count(DISTINCT region) FROM tickets"))
+	c.must("DO $$ BEGIN CREATE TABLE memos (region text); CREATE POLICY local ON memos WITH CHECK (region = (SELECT region FROM shifts LIMIT 1)); END $$")
+	require.Contains(t, c.must("SELECT with_check FROM pg_policies WHERE policyname = 'local'")[0][0], "ORDER BY")
 }
 
 var madeOnALoneShard = []string{

@@ -84,19 +84,25 @@ func (p *Planner) Repeats(scope Scope, pieces []Piece, oneShard bool) (texts []s
 	return texts, nil
 }
 
-// UnstoredBodies takes the texts of [Planner.Repeats]. It lists the bodies of the functions that a statement would have stored in another form.
-func (p *Planner) UnstoredBodies(scope Scope, texts []string) (bodies []string, _ error) {
+// Unstored has what a statement would have stored in another form: the bodies of functions, and the names of policies.
+type Unstored struct{ Bodies, Policies []string }
+
+// Unstored takes the texts of [Planner.Repeats].
+func (p *Planner) Unstored(scope Scope, texts []string) (found Unstored, _ error) {
 	names := naming.New(p.cache.indexOf(scope.Catalog), scope)
 	for _, text := range texts {
 		node, err := p.Parse(text)
 		if err != nil {
-			return nil, err
+			return found, err
 		}
 		if stmt := node.GetCreateFunctionStmt(); stmt != nil && storedFunction(names, text, stmt) != "" {
-			bodies = append(bodies, functionOptions(stmt)["as"].GetList().GetItems()[0].GetString_().GetSval())
+			found.Bodies = append(found.Bodies, functionOptions(stmt)["as"].GetList().GetItems()[0].GetString_().GetSval())
+		}
+		if stmt, ok := ast.Unwrap(node).(policyStmt); ok && needsOrder(names, ast.Unwrap(node)) {
+			found.Policies = append(found.Policies, stmt.GetPolicyName())
 		}
 	}
-	return bodies, nil
+	return found, nil
 }
 
 // RunsUnreadCode is true of DDL that only a lone shard may run, since no router knows all that its code does.
@@ -151,7 +157,7 @@ func (r repeat) textOf(node *pg.Node, sql string) (string, error) {
 	switch ordered, err := orderStored(r.names, node); {
 	case err != nil:
 		return "", err
-	case plan.Kind != DDL || plan.Reindex() != nil || ordered != "":
+	case plan.Kind != DDL || plan.Reindex() != nil || ordered != "" && node.GetViewStmt() != nil:
 		return "", errUnrepeatable
 	case r.oneShard || !r.sharded: // the other shards have no rows that it could meet
 	case plan.placement.refusal != nil:

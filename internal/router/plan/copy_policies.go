@@ -20,6 +20,7 @@ import (
 
 // policyStmt is a CREATE POLICY or an ALTER POLICY.
 type policyStmt interface {
+	GetPolicyName() string
 	GetTable() *pg.RangeVar
 	GetQual() *pg.Node
 	GetWithCheck() *pg.Node

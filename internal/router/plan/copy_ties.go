@@ -180,6 +180,10 @@ func (q *copyQuery) asPrinted(value *pg.Node) *pg.Node {
 	if place, outputs := int(value.GetAConst().GetIval().GetIval()), q.stmt.GetTargetList(); place > 0 && place <= len(outputs) {
 		return outputs[place-1].GetResTarget().GetVal()
 	}
+	// An aggregate's ORDER BY takes on the implicit cast of its argument.
+	if cast := value.GetTypeCast(); cast.GetArg().GetColumnRef() != nil && slices.Contains([]string{"text", "float8"}, ast.NameOf(cast.GetTypeName().GetNames()).Builtin()) {
+		return cast.GetArg()
+	}
 	collated := value.GetCollateClause()
 	if ast.NameOf(collated.GetCollname()).Builtin() != "C" {
 		return value

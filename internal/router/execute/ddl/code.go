@@ -59,7 +59,7 @@ func (s Runner) repeat(p *plan.Plan, at *txn.Place) error {
 	if err != nil {
 		return err
 	}
-	if err := s.storeFunctions(at, texts, session); err != nil {
+	if err := s.storeAgain(at, texts, session); err != nil {
 		return err
 	}
 	if err := s.conclude(p, at, strings.Join(texts, ";\n"), true); err != nil {
@@ -70,21 +70,31 @@ func (s Runner) repeat(p *plan.Plan, at *txn.Place) error {
 	return err
 }
 
-// writtenSQL takes some bodies. It gives each function as it now stands, since the code may have gone on to alter, rename or drop it.
+// writtenSQL takes the lists of a [plan.Unstored]. It defines each object as it now stands, since the code may have gone on to alter or drop it.
 const writtenSQL = `SELECT pg_catalog.pg_get_functiondef(oid) FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.>=) 16384
-	AND prosrc OPERATOR(pg_catalog.=) ANY (ARRAY[%s]) AND pg_catalog.pg_has_role(proowner, 'USAGE') AND pg_catalog.has_schema_privilege(pronamespace, 'CREATE') ORDER BY oid`
+		AND prosrc OPERATOR(pg_catalog.=) ANY (%s) AND pg_catalog.pg_has_role(proowner, 'USAGE') AND pg_catalog.has_schema_privilege(pronamespace, 'CREATE')
+	UNION ALL SELECT pg_catalog.concat('ALTER POLICY ', pg_catalog.quote_ident(polname), ' ON ', polrelid::pg_catalog.regclass,
+		' USING (' OPERATOR(pg_catalog.||) pg_catalog.pg_get_expr(polqual, polrelid) OPERATOR(pg_catalog.||) ')',
+		' WITH CHECK (' OPERATOR(pg_catalog.||) pg_catalog.pg_get_expr(polwithcheck, polrelid) OPERATOR(pg_catalog.||) ')')
+	FROM pg_catalog.pg_policy JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) polrelid
+	WHERE polname OPERATOR(pg_catalog.=) ANY (%s) AND pg_catalog.pg_has_role(relowner, 'USAGE') AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE')`
 
-// storeFunctions gives the functions that code has made the form in which a statement would have stored them.
-func (s Runner) storeFunctions(at *txn.Place, texts []string, session map[string]string) error {
-	bodies, err := s.Planner.UnstoredBodies(s.Scope(), texts)
-	if bodies == nil {
+func arrayOf(texts []string) string {
+	var literals []string
+	for _, text := range texts {
+		literals = append(literals, pgsql.Literal(text))
+	}
+	return "ARRAY[" + strings.Join(literals, ", ") + "]::pg_catalog.text[]"
+}
+
+// storeAgain gives the functions and policies that code has made the form in which a statement would have stored them.
+func (s Runner) storeAgain(at *txn.Place, texts []string, session map[string]string) error {
+	found, err := s.Planner.Unstored(s.Scope(), texts)
+	if err != nil || len(found.Bodies)+len(found.Policies) == 0 {
 		return err
 	}
-	for i, body := range bodies {
-		bodies[i] = pgsql.Literal(body)
-	}
 	var written pgmsg.Answers
-	ask := wire.Step{Op: wire.Query, SQL: fmt.Sprintf(writtenSQL, strings.Join(bodies, ", "))}
+	ask := wire.Step{Op: wire.Query, SQL: fmt.Sprintf(writtenSQL, arrayOf(found.Bodies), arrayOf(found.Policies))}
 	if err := s.RunOn(0, txn.Request{Steps: []wire.Step{ask}, Sink: &written, Catalog: at.Catalog, Scope: wire.ManyShards}); err != nil {
 		return err
 	}
