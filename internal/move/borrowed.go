@@ -31,6 +31,9 @@ var borrowedSQL = activeSQL + `,
 				AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, refclassid, refobjid) = (class, id, d.refclassid, d.refobjid) AND deptype <> 'n')
 			UNION ALL SELECT refclassid, refobjid, use FROM pg_catalog.pg_depend
 			WHERE (classid, objid, refclassid) = (class, id, class) AND class = 'pg_catalog.pg_type'::pg_catalog.regclass
+			UNION ALL SELECT class, atttypid, use FROM pg_catalog.pg_type t JOIN pg_catalog.pg_attribute ON attrelid = typrelid WHERE (t.tableoid, t.oid) = (class, id)
+			UNION ALL SELECT 'pg_catalog.pg_proc'::pg_catalog.regclass, castfunc, use FROM pg_catalog.pg_cast
+			WHERE class = 'pg_catalog.pg_type'::pg_catalog.regclass AND id IN (castsource, casttarget)
 			UNION ALL SELECT classid, objid, use FROM pg_catalog.pg_depend WHERE (refclassid, refobjid) = (class, id) AND deptype IN ('a', 'i') AND
 				CASE pg_catalog.regexp_substr(classid::pg_catalog.regclass::text, 'pg_[a-z_]+$')
 					WHEN 'pg_constraint' THEN use > 0 AND (SELECT contype = 'c' OR contype = 'x' FROM pg_catalog.pg_constraint WHERE oid = objid)
@@ -42,7 +45,7 @@ var borrowedSQL = activeSQL + `,
 			UNION ALL SELECT named.tableoid, named.oid, 2 FROM pg_catalog.pg_proc p, LATERAL (
 				SELECT tableoid, oid, proname, pronamespace FROM pg_catalog.pg_proc WHERE oid >= 16384
 				UNION ALL SELECT tableoid, oid, relname, relnamespace FROM pg_catalog.pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v')
-				UNION ALL SELECT tableoid, oid, typname, typnamespace FROM pg_catalog.pg_type WHERE oid >= 16384 AND typrelid = 0
+				UNION ALL SELECT tableoid, oid, typname, typnamespace FROM pg_catalog.pg_type WHERE oid >= 16384
 				UNION ALL SELECT tableoid, oid, oprname, oprnamespace FROM pg_catalog.pg_operator WHERE oid >= 16384) AS named
 			WHERE (p.tableoid, p.oid) = (class, id) AND p.probin IS NULL AND p.pronamespace <> 'zoneproof'::pg_catalog.regnamespace
 				AND CASE WHEN pg_catalog.strpos(pg_catalog.lower(p.prosrc), pg_catalog.lower(named.proname)) > 0

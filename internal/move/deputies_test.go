@@ -99,7 +99,8 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 	t.Run("code that a statement doesn't name", func(t *testing.T) {
 		psql(t, url, `CREATE TABLE house.doors (k int PRIMARY KEY); CREATE TABLE house.locks (k int PRIMARY KEY REFERENCES house.doors);
 			CREATE TABLE lodger.keys (k int REFERENCES house.locks); CREATE TRIGGER peek BEFORE TRUNCATE ON lodger.keys EXECUTE FUNCTION lodger.peek();
-			CREATE VIEW lodger.hole AS SELECT lodger.pry();
+			CREATE VIEW lodger.hole AS SELECT lodger.pry(); CREATE TYPE lodger.parcel AS (n lodger.size); ALTER TYPE lodger.parcel OWNER TO lodger;
+			CREATE FUNCTION house.wrap() RETURNS text LANGUAGE sql AS 'SELECT ROW(1)::lodger.parcel::text';
 			CREATE FUNCTION house.knock() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lodger.PRY(); END';
 			CREATE FUNCTION house.look() RETURNS int LANGUAGE sql AS 'TABLE lodger.hole'; CREATE FUNCTION house.prying() RETURNS int LANGUAGE sql AS 'SELECT 0 AS prying';
 			ALTER TABLE lodger.keys OWNER TO lodger; ALTER VIEW lodger.hole OWNER TO lodger`)
@@ -115,12 +116,13 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 		}
 		for columns, object := range map[string]string{
 			"(k int CHECK (k > lodger.pry()))": "lodger.pry", "(k int CHECK (k > house.knock()))": "lodger.pry", "(k int, n int DEFAULT lodger.pry())": "lodger.pry",
-			"(k int, sizes lodger.size[])": "lodger.pry", "(k int, n int DEFAULT house.look())": "lodger.pry",
+			"(k int, sizes lodger.size[])": "lodger.pry", "(k int, parcels lodger.parcel[])": "lodger.pry", "(k int, n text DEFAULT house.wrap())": "lodger.pry",
+			"(k int, n int DEFAULT house.look())": "lodger.pry",
 		} {
 			stops(t, fill(columns), object)
 		}
 		require.NoError(t, fill("(k int CHECK (k > house.prying()), name house.citext REFERENCES lodger.names)"))
-		psql(t, url, "DROP TABLE lodger.keys, house.locks, house.doors; DROP VIEW lodger.hole; DROP FUNCTION house.knock, house.look, house.prying")
+		psql(t, url, "DROP TABLE lodger.keys, house.locks, house.doors; DROP VIEW lodger.hole; DROP FUNCTION house.knock, house.look, house.prying, house.wrap; DROP TYPE lodger.parcel")
 	})
 	t.Run("a partition of another role's table", func(t *testing.T) {
 		const mixed = `CREATE TABLE next.flats (k int) PARTITION BY HASH (k);

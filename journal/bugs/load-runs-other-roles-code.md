@@ -44,7 +44,7 @@ The tests found one more fault: a dump gave a partition to its root's owner with
 
 **Code that a statement doesn't name.** A role's code still ran as the loader if the loader's own table called it, or `TRUNCATE ... CASCADE` reached its trigger. The load now follows foreign keys for a cascade.
 For whatever has code and runs as the loader, it follows `pg_depend` and the words of bodies, and judges each routine, domain and table that it finds by its own owner (`move/borrowed.go`). That is one or two more queries.
-The new test found a third way: a line that made a table and filled it was judged before the table existed. Every name in such a line now counts.
+The new test found a third way: a line that made a table and filled it was judged before the table existed. Every name in such a line now counts. An independent tester of the fix then hid a domain in a composite type, so fields and casts are followed too.
 
 **Left to the operator.** A script's own calls and `DO` blocks are the loader's choice, and are not followed. Nor is a name that the loader's own code builds from pieces.
 

@@ -236,6 +236,9 @@ func inQuery(p lexer.Phrase, token int) bool {
 
 // mayBeTable reports whether a token may begin an item of FROM.
 func mayBeTable(p lexer.Phrase, token int) bool {
+	if p.Word(token-3) == "rows" && p.Word(token-2) == "from" {
+		return true
+	}
 	if !slices.Contains([]string{"from", "join", "lateral", "using", ","}, p.Word(token-1)) || p.Word(token-2) == "distinct" {
 		return false
 	}

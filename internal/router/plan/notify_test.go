@@ -24,3 +24,8 @@ func TestOnlyAStatementIsTakenForNotify(t *testing.T) {
 		assert.Equal(t, strings.ReplaceAll(body, "@", call), callNotify(lexer.Tokenize(strings.ReplaceAll(body, "@", "NOTIFY jobs"))))
 	}
 }
+
+func TestATriggersClockInRowsFromIsLeftAlone(t *testing.T) {
+	const function = "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM ROWS FROM (now()); RETURN NULL; END'"
+	assert.Empty(t, planOf(t, New(0), scopeWithCopies(), function).Definition)
+}
