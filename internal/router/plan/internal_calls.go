@@ -19,7 +19,7 @@ var internalFunctions = terse.SetOf(`setval draw notify
 	assign_key assign_copies register_global_index put_in_outbox post_entry open_empty_index finish_index_concurrently withdraw_index
 	survey_table mute_table shard_tables rewind_sequences delete_leaving fetch_leaving store_arrivals finish_sharding
 	oblige reserve_keys outlast_reservations find_rivals list_keys mark_validated renew_constraints renumber retire_uniques lift_triggers report_key report_new_keys report_mend report_leaver report_unique
-	is_taken sees_all_rows has_rows rows_to_copy held_rows read_keys keep_keys continue_as_owner suspect_tangle`)
+	is_taken sees_all_rows has_rows rows_to_copy held_rows read_keys keep_keys continue_as_owner suspect_tangle show_stored_queries`)
 
 // ErrCallsInternal is for a statement with [effect.CallsInternal] that no router has written.
 var ErrCallsInternal = sqlerr.Unsupported("calling an internal function of the schema zoneproof",
