@@ -25,6 +25,7 @@ Off shard 0, what may be an integer can't be cast to an object, compared with on
 |---|---|
 | Refuse all text, and all that has no known type | That is how code names objects: `NEW.language::regconfig`, `r.tablename::regclass`, `TG_ARGV[0]`. Working triggers would stop at the upgrade |
 | Have the input functions refuse digits | They can't be wrapped, since PL/pgSQL takes no `cstring`, and an assignment calls them with no planner in between. It takes an extension in C |
+| Wrap `to_regclass` and its like, to refuse digits off shard 0 | It was written, and not run. Our own SQL calls them in some fifty places, sequences' levels among them, and each would then run PL/pgSQL. It leaves the input functions, and refuses code that passes its own shard's number. It needs unwrapped aliases first |
 | Give the casts from integers a function that refuses | It misses text. And they are part of every `oid = 1259` in the queries of clients, of `pg_dump` and of our own code |
 | Give objects the same OIDs on every shard | Only `pg_upgrade`'s mode can choose them, and existing shards differ already |
 | Refuse writes to tables with such an old definition | It would stop a table at the upgrade, where the definition may be harmless, as a check of an `oid` column's range is |
