@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/postgres"
 )
 
 // holdUnshown stops a write's backend between its commit record, which is then on disk, and the moment at which queries see it.
@@ -111,8 +112,14 @@ func testNewListenerWaits(t *testing.T, s *stage) {
 	require.ErrorContains(t, err, "57014", "it would neither have seen the commit nor heard of it")
 	reader.must("RESET statement_timeout")
 
-	open := s.near(s.p, "BEGIN; NOTIFY t, 'open'") // which holds up no listener
+	open := s.near(s.p, "BEGIN; NOTIFY t, 'open'") // which holds up no listener, even while decoding stands still
+	decoder, err := strconv.Atoi(s.beneath(s.p).must("SELECT active_pid FROM pg_replication_slots WHERE slot_name = '" + postgres.Slot + "'"))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(decoder, syscall.SIGSTOP))
+	t.Cleanup(func() { _ = syscall.Kill(decoder, syscall.SIGCONT) })
+	s.flushRecord()
 	reader.must("LISTEN t")
+	require.NoError(t, syscall.Kill(decoder, syscall.SIGCONT))
 	open.must("COMMIT")
 	first, err := listener.WaitForNotification(t.Context())
 	require.NoError(t, err)

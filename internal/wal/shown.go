@@ -30,7 +30,7 @@ func (d Dir) Shown(ctx context.Context, epoch Epoch, from, to LSN, snapshot Snap
 	through = from
 	err = d.walk(ctx, from, Position{Epoch: epoch, LSN: to}, func(record *Record, _ History) bool {
 		lacks := false
-		if record.commits(func(xid uint32) { lacks = lacks || snapshot.Lacks(xid) }); !lacks {
+		if record.Ended(func(xid uint32, committed bool) { lacks = lacks || committed && snapshot.Lacks(xid) }); !lacks {
 			through = min(record.End, to)
 		}
 		return !lacks

@@ -18,18 +18,21 @@
 
 **Fix.**
 
-1. The primary gives that position only once every transaction that had notified by then has ended, or its own decoder has passed the position. The first is read from `pg_locks`, and is nearly always so at once.
-   The second tells a transaction that stays open from one that is committing, since the decoder passes no notification that queries can't see.
+1. The primary gives that position only once every transaction that had notified by then has ended, or a snapshot has every commit in the WAL up to there. The first is read from `pg_locks`, and is nearly always so at once.
+   The second tells a transaction that stays open from one that is committing, and reads only the WAL that the decoder has yet to pass.
 2. The request now stands for the position of the shard's join, which `zoneproof.joins` already had. A seat that lacks anything after that refuses it, as it would any other.
 3. A bookmark has the starts of the channels that are ahead of the session's positions. Those of one commit share an entry.
 4. The log's floor is on disk before any block that passes a gap. Its file is named as a last segment with no whole block, which every earlier release deletes when it opens the log. So a rollback voids it.
 
 A router also asks again if a vouch comes while it asks, since it would not know the position's era.
 
+**A first fix waited for the decoder** to pass the position, in place of reading the WAL. An independent tester of the fixes showed that `LISTEN` then got 40001 behind a large commit,
+beside any open transaction that had notified, its own included.
+
 **Not taken.** A position before every commit that doesn't show would need no wait, but would give the listener later commits that were acknowledged before its `LISTEN`.
 Always waiting for the decoder would add 100 ms to each `LISTEN`, and fail it whenever decoding lags. A mark in the file of eras would survive an earlier release that can't rewrite that file on a full disk.
 
-**Cost.** `LISTEN` reads `pg_locks` once on each primary, shared by those who ask together. Beside an open transaction that has notified, it waits for the decoder, and gets 40001 if that takes too long.
+**Cost.** `LISTEN` reads `pg_locks` once on each primary, shared by those who ask together. Beside an open transaction that has notified, it also reads that WAL, once.
 A seat syncs 29 bytes every five minutes, and when it drops a segment that may have notifications.
 
 **Test.** `TestACommitThatQueriesCannotSeeYet` has the first, `TestMovedListenersAndConsumers` the next two, and `TestAListenerOutlastsTwoRestartsBesideACutOffSeat` the last.

@@ -168,6 +168,8 @@ type term struct {
 	fileless wal.LSN
 	// stall belongs to the job that extends the log.
 	stall stall
+	// shown is an LSN before which queries see every commit that has notified.
+	shown atomic.Uint64
 	// fed says that the log has a source at work.
 	fed atomic.Bool
 	// lags says that decoding is half as far behind as would slow writes.

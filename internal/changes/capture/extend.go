@@ -70,7 +70,7 @@ func (t *term) decode(ctx context.Context) error {
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
 		Connect: t.Postgres.Connect, WAL: t.wal(), Shard: t.Shard, From: tip, TempDir: filepath.Dir(t.Dir),
-		Durable: t.durable, AwaitDurable: t.awaitDurable, Pace: t.pace, Emit: t.log.Append, Listeners: listeners{t},
+		Durable: t.durable, AwaitDurable: t.awaitDurable, Pace: t.pace, Emit: t.emit, Listeners: listeners{t},
 	})
 	if err != nil {
 		return err
