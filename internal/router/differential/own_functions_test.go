@@ -25,7 +25,7 @@ var callable = []map[string]bool{
 		is_doubted is_in_block is_own keys_alike last_drawn last_reset may_defer_code may_have_changed_catalogs may_have_scanned may_have_scanned_unsharded
 		most_bytes_to_shard next_reset on_every_shard on_shard_zero read_bound recalled_lots refuse refuse_code refuse_doubted_copies refuse_lone_truncation refuse_stranger
 		refuse_unsharded_scans report_entry require_catalog require_direct_call require_fit require_new_draw require_node require_permit require_placed_before require_routing
-		retry_batch rows_for_update sequence_rows shown_tenure snapshot_may_precede_ddl spare_argument stays_unfinished stored_bytes tell_router
+		retry_batch rows_for_update sequence_rows show_stored_queries shown_tenure snapshot_may_precede_ddl spare_argument stays_unfinished stored_bytes tell_router
 		verify_added_columns verify_constraints verify_key watch_unkeyed written_if_deferring`),
 	// These wait, lock, or change only the caller's own backend.
 	terse.SetOf(`allow_doubted_reads allow_probe await_latch await_lock await_rebuilds close_cursors fire_if_read_only list_locks pause pause_round
