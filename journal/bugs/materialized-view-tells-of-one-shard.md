@@ -8,6 +8,7 @@
 
 **Fix.** After a `REFRESH`, the event trigger sends the node the view's stored tree, and those of the views that it reads. They are judged as any dynamic SQL is, so the same things get 0A000 and no rule exists twice.
 That reaches views that 0.4.0 has stored: they keep their rows, and their next `REFRESH` is refused.
+A lone shard may fill such a view, so its first join names it. An independent tester of the fixes found that missing.
 
 **Not taken.** Judging every plan would include that of the client's own statement, whose figures the router has already made the cluster's.
 

@@ -60,7 +60,8 @@ Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, 
 
 **Fix for writes.** A write keeps to one shard, or is refused, if it may store such a subquery's value and no order can be given to it: in a view, or under `DISTINCT`, `GROUP BY` or a window (`plan/copy_stored.go`).
 That is the proof of the first kind again. A subquery that is only compared, or is under `IN` or `EXISTS`, is spared, since equal values test alike. Reads are planned as before, which is where the undone fix failed.
-`TestAWriteScattersOnlyIfItStoresOneValueOfASubquery` has the cases.
+`TestAWriteScattersOnlyIfItStoresOneValueOfASubquery` has the cases. An independent tester of the fixes found needless refusals of a `DELETE` and of `BETWEEN`, which are mended.
+A write is still refused if such a subquery is only in a column of a view that it doesn't use, since the planner doesn't follow which columns are.
 
 **Still open.** In a read or a comparison: spellings in a view, and those that `DISTINCT`, `GROUP BY` or a window picks. Likewise sums in a view that is older than its table's conversion or than their fix, and a view's own sum where a subquery
 reads that view. And both in a function or a policy, even in a write. To refuse those would stop every insert of several rows whose trigger takes the `max` of a price. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.

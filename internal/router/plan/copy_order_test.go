@@ -66,7 +66,9 @@ func TestAWriteScattersOnlyIfItStoresOneValueOfASubquery(t *testing.T) {
 		"UPDATE t SET v = (SELECT DISTINCT org FROM r)":                                true,
 		"UPDATE t SET v = (SELECT DISTINCT price FROM r WHERE org = t.k)":              true,
 		"UPDATE t SET v = 1 WHERE v IN (SELECT DISTINCT price FROM r)":                 true,
-		"DELETE FROM t WHERE v > (SELECT DISTINCT price FROM r)":                       true,
+		"UPDATE t SET v = 1 WHERE v BETWEEN 2 * (SELECT DISTINCT price FROM r) AND 5":  true,
+		"UPDATE t SET v = nullif((SELECT DISTINCT price FROM r), 0)":                   false,
+		"DELETE FROM t WHERE isfinite((SELECT DISTINCT price FROM r))":                 true,
 		"DELETE FROM t WHERE EXISTS (SELECT FROM (SELECT DISTINCT price FROM r) AS p)": true,
 		"SELECT k, (SELECT DISTINCT price FROM r) FROM t":                              true,
 	} {

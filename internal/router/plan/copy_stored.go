@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -17,40 +18,21 @@ var comparisons = terse.SetOf(`= <> < <= > >=`)
 
 // storedValues finds such subqueries.
 type storedValues struct {
-	// compared are those of which only the outcome of a test shows.
-	compared []*pg.SelectStmt
-	// inTest is set within one of them.
+	// inTest is set within an expression of which only the outcome shows.
 	inTest bool
-	// doubtful says that another may differ between copies, and stores that the statement changes a table.
+	// doubtful says that another may differ between copies, and stores that the statement gives a table new values.
 	doubtful, stores bool
 }
 
-// noteTests comes before an expression's children are walked.
-func (s *storedValues) noteTests(expression proto.Message) {
+func isTest(expression proto.Message) bool {
 	switch node := expression.(type) {
 	case *pg.SubLink:
-		if node.GetTestexpr() != nil || node.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK {
-			s.compared = append(s.compared, node.GetSubselect().GetSelectStmt())
-		}
+		return node.GetTestexpr() != nil || node.GetSubLinkType() == pg.SubLinkType_EXISTS_SUBLINK
 	case *pg.A_Expr:
-		if !comparisons[ast.NameOf(node.GetName()).Builtin()] {
-			return
-		}
-		for _, operand := range []*pg.Node{node.GetLexpr(), node.GetRexpr()} {
-			if link := operand.GetSubLink(); link != nil {
-				s.compared = append(s.compared, link.GetSubselect().GetSelectStmt())
-			}
-		}
+		operator := ast.NameOf(node.GetName()).Builtin()
+		return comparisons[operator] && node.GetKind() != pg.A_Expr_Kind_AEXPR_NULLIF || strings.Contains(operator, "BETWEEN")
 	}
-}
-
-// enter comes before a subquery in an expression is walked.
-func (s *storedValues) enter(stmt *pg.SelectStmt) (leave func()) {
-	was := s.inTest
-	if i := slices.Index(s.compared, stmt); i >= 0 {
-		s.inTest, s.compared = true, slices.Delete(s.compared, i, i+1)
-	}
-	return func() { s.inTest = was }
+	return false
 }
 
 // noteStoredValue follows orderCalls. PostgreSQL too runs code anew for each row.

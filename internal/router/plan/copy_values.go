@@ -28,7 +28,6 @@ var (
 )
 
 func (a *analysis) visitSubquery(n *confine.Namespace, stmt *pg.SelectStmt) {
-	defer a.stored.enter(stmt)()
 	a.subqueries++
 	a.Sublinks[stmt] = a.selectRows(stmt, n).Columns
 	a.subqueries--

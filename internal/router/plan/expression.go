@@ -90,12 +90,14 @@ func (a *analysis) noteVisited(n *confine.Namespace, message proto.Message) {
 
 func (a *analysis) visitChildren(n *confine.Namespace, message proto.Message) {
 	a.noteArrayQuery(message)
-	a.stored.noteTests(message)
+	inTest := a.stored.inTest
+	a.stored.inTest = inTest || isTest(message)
 	ast.EachChild(message, func(child proto.Message) {
 		if !isTextIn(a, message, child) {
 			a.visit(n, child)
 		}
 	})
+	a.stored.inTest = inTest
 }
 
 func (a *analysis) noteTest(test *pg.A_Expr) {

@@ -48,6 +48,7 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *confine.Namespace) confine
 		a.AddIf(anyKey, effect.AnyKey)
 		moved = a.assign(both, target, conflict.GetTargetList()) || anyKey
 	}
+	a.stored.stores = true
 	result := a.returning(n.Seeing(target.RowSource), stmt.GetReturningList(), moved)
 	// Rows that get their keys from the rows that they are made of stay on those rows' shards.
 	if outer == nil && target.relation != nil {
@@ -81,6 +82,7 @@ func (a *analysis) change(stmt ast.ChangeStmt, from, assignments []*pg.Node, out
 	if a.InCode && target.relation != nil && stmt.GetWhereClause().GetCurrentOfExpr() != nil {
 		a.Confine(target.key, confine.Operand{Values: []confine.Constant{confine.AtHand(target.relation.KeyType)}})
 	}
+	a.stored.stores = a.stored.stores || len(assignments) > 0
 	result := a.returning(n, stmt.GetReturningList(), a.assign(n, target, assignments))
 	result.Drivers = target.Drivers
 	return result
@@ -127,7 +129,6 @@ func (a *analysis) assign(n *confine.Namespace, target scan, assignments []*pg.N
 // may have got new keys, nothing is known of what it returns.
 func (a *analysis) returning(n *confine.Namespace, targets []*pg.Node, moved bool) confine.RowSource {
 	a.Add(effect.Writes)
-	a.stored.stores = true
 	a.walk(n, targets...)
 	if moved {
 		return confine.RowSource{Columns: confine.UnknownColumns()}
@@ -160,6 +161,7 @@ func (a *analysis) merge(stmt *pg.MergeStmt, outer *confine.Namespace) confine.R
 		a.draws.noteMergedDefaults(stmt.GetRelation(), when)
 	}
 	a.filter(both, stmt.GetJoinCondition(), confine.JoinedSlots(targetSlots, sourceSlots, keepsTarget, keepsSource))
+	a.stored.stores = true
 	return a.returning(both, stmt.GetReturningList(), true)
 }
 

@@ -31,8 +31,12 @@ func (j judge) frozenViews(queries []Stored) (lines []string) {
 		if !q.Materialized {
 			continue
 		}
-		if p, err := j.plan(q.SQL, append([]string{"public"}, j.catalog.Schemas...)...); err == nil && p.Has(effect.Sharded) {
+		switch p, err := j.plan(q.SQL, append([]string{"public"}, j.catalog.Schemas...)...); {
+		case err != nil:
+		case p.Has(effect.Sharded):
 			lines = append(lines, q.Name+": its query reaches a sharded table")
+		case p.Has(effect.ReadsStatistics) || p.Gathers():
+			lines = append(lines, q.Name+": its query reads one shard's statistics")
 		}
 	}
 	return lines
