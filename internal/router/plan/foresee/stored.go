@@ -35,7 +35,7 @@ func (j judge) frozenViews(queries []Stored) (lines []string) {
 		case err != nil:
 		case p.Has(effect.Sharded):
 			lines = append(lines, q.Name+": its query reaches a sharded table")
-		case p.Has(effect.ReadsStatistics) || p.Gathers():
+		case p.HasAny(effect.ReadsStatistics, effect.ListsSequences) || p.Gathers():
 			lines = append(lines, q.Name+": its query reads one shard's statistics")
 		}
 	}

@@ -23,3 +23,13 @@ func TestAJoinNamesTriggersThatReadTheirOwnClock(t *testing.T) {
 	require.Empty(t, refusals("k", shared))
 	require.Empty(t, refusals("", "CURRENT_TIMESTAMP"), "only shard 0 has its rows")
 }
+
+func TestAJoinNamesMaterializedViewsOfOneShardsFigures(t *testing.T) {
+	for sql, named := range map[string]bool{
+		"SELECT relname FROM pg_class": false, "SELECT reltuples FROM pg_class": true, "SELECT n_live_tup FROM pg_stat_user_tables": true,
+		"SELECT n_distinct FROM pg_stats": true, "SELECT last_value FROM pg_sequences": true,
+	} {
+		lines := Refusals(&catalog.Catalog{}, []Stored{{Name: "figures", SQL: sql, Materialized: true}})
+		require.Equal(t, named, len(lines) > 0, sql)
+	}
+}
