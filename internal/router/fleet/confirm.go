@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -101,9 +103,14 @@ func (f *Fleet) askAnyPrimary(wanted context.Context) error {
 	defer cancel()
 	var answered atomic.Bool
 	patience := confirmPatience
-	for _, s := range f.nearestFirst() {
+	for _, s := range f.quickestFirst() {
 		asking.Go(func() {
-			if f.catalogs.fetchFrom(ctx, s, f.Catalog().Version) == nil {
+			began := time.Now()
+			err := f.catalogs.fetchFrom(ctx, s, f.Catalog().Version)
+			if took := time.Since(began); err == nil || took >= confirmPatience {
+				s.confirmed.Store(&confirmation{took, time.Now()})
+			}
+			if err == nil {
 				answered.Store(true)
 				cancel()
 			}
@@ -119,18 +126,29 @@ func (f *Fleet) askAnyPrimary(wanted context.Context) error {
 	return nil
 }
 
-// nearestFirst shuffles the shards, and puts first those whose primary serves, above all in the router's zone.
-func (f *Fleet) nearestFirst() []*shard {
-	var near, far, unled []*shard
-	for _, i := range rand.Perm(len(f.joined())) {
-		switch s := f.Shard(i); {
-		case !s.Admitting:
-			unled = append(unled, f.shard(i))
-		case s.Primary == f.Zone():
-			near = append(near, f.shard(i))
-		default:
-			far = append(far, f.shard(i))
+// confirmation is how long a shard's primary took over its last, or was waited for in vain.
+type confirmation struct {
+	took  time.Duration
+	ended time.Time
+}
+
+// quickestFirst shuffles the shards, and puts first those whose primary serves, above all in the router's zone. One that has just
+// been slow goes behind the others, or it would delay every login and Prepare. Some drivers prepare anew after each refusal.
+func (f *Fleet) quickestFirst() []*shard {
+	const memory, farther = time.Second, 2 * time.Millisecond
+	shards := slices.Clone(f.joined())
+	rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
+	expected := make([]time.Duration, len(shards))
+	for _, s := range shards {
+		switch v, last := s.view.Load(), s.confirmed.Load(); {
+		case v.turn == 0:
+			expected[s.index] = math.MaxInt64
+		case last != nil && time.Since(last.ended) < memory:
+			expected[s.index] = last.took
+		case v.primary.zone != f.Zone():
+			expected[s.index] = farther + 2*v.primary.conn.RoundTrip()
 		}
 	}
-	return slices.Concat(near, far, unled)
+	slices.SortFunc(shards, func(a, b *shard) int { return cmp.Compare(expected[a.index], expected[b.index]) })
+	return shards
 }

@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +28,24 @@ func TestAnyPrimaryConfirmsTheCatalog(t *testing.T) {
 		began = time.Now()
 		require.ErrorIs(t, cl.ConfirmCatalog(t.Context(), *ticket()), fleet.ErrNoPrimary)
 		require.LessOrEqual(t, time.Since(began), fleet.MaxWait)
+	})
+}
+
+func TestASlowPrimaryIsSeldomAskedToConfirm(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, cl *cluster) {
+		var asked atomic.Int64
+		cl.nodes[0][a].become(primary(3)) // the nearest
+		cl.nodes[0][a].answerWith(func(wire.Call) *wire.Answer { asked.Add(1); return nil })
+		cl.nodes[1][b].answerWith(serveCatalog(2))
+		confirm := func() { require.NoError(t, cl.ConfirmCatalog(t.Context(), *ticket())) }
+		for range 20 {
+			confirm()
+		}
+		require.Less(t, asked.Load(), int64(5))
+		time.Sleep(2 * time.Second)
+		before := asked.Load()
+		confirm()
+		require.Greater(t, asked.Load(), before, "it may have recovered")
 	})
 }
 
