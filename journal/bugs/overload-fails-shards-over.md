@@ -15,4 +15,4 @@ Counting nothing on full machines would have been simpler, but would keep a prim
 **Cost.** A primary that others starve leaves for a machine that is over 90% full only by the difference in their load.
 
 **Tests.** `TestALeaderThatItsOwnLoadMakesLateStays` and `TestLatenessThatFollowsTheLeadTriesEachSeatOnce` fail without the fix. `TestALateLeaderLeavesForAMachineWithRoom` and `TestASlowDiskIsLeftOnFullMachines` keep it from going too far.
-On four cores, the tester's script saw two failovers and 81 commits in doubt from 0.4.0, and sees none now. A primary that is starved into silence is [still replaced](reads-across-shards-outlast-ten-seconds.md).
+On four cores, the tester's script saw two failovers and 81 commits in doubt from 0.4.0, and sees none now. A primary that is starved into silence [gets longer now](starved-primary-taken-for-lost.md).

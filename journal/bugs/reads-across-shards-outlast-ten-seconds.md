@@ -14,7 +14,7 @@ In one run each, 4,714 statements were late before, the longest by 19 s. With th
 **Still open.**
 
 - A node serves its oldest waiter, which far past capacity has used nearly all of its 9 s. On starved cores the rest of the statement takes seconds more. The cure is to refuse at once what can't begin in good time.
-- Shard 0 holds the queue of every read across shards. Its node got a third of a core, fell silent, and was replaced up to three times in 30 s, though no primary gave way for slowness.
+- Shard 0 holds the queue of every read across shards. Its node got a third of a core, fell silent, and was replaced up to three times in 30 s, though no primary gave way for slowness. [That is fixed](starved-primary-taken-for-lost.md).
   A sixth of its time went to routers' searches for deadlocks, each of which lists all of its streams.
 
 **Test.** `TestAQueueThatIsTooLongRefusesEarly` shows the first of these, and is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** An unscrubbed seat leads only if no other can (promise A13), and a slow one can.
 
-**Not fixed.** The replicas already scrub at the disk's speed. One would have to lead before that, and yet serve no page that it has not checked.
+**Not fixed.** The replicas already scrub at the disk's speed, as a [starved primary's](../decisions/starved-primaries.md) only partner now does too. One would have to lead before that, and yet serve no page that it has not checked.
 
 **Test.** `TestASlowLeaderYieldsWhileItsReplicasReadTheirData`, in the election's simulation, is expected to fail.

@@ -2,11 +2,11 @@
 
 ## Problem
 
-On [256 shards](fleet-256.md), one winner had 60% of its CPU withheld and two of the hottest rows. It kept the lead for 30 s, and checkouts took 6.2 and 12.8 s. Three rules could have moved it. Its logs don't say why none did, but the code does:
+On [256 shards](fleet-256.md), one winner had 60% of its CPU withheld and two of the hottest rows. It kept the lead for 30 s, and checkouts took 6.2 and 12.8 s. Three rules could have moved it. Nothing logged why none did, as a node now does. By the code:
 
 - The move off a [deprived machine](uneven.md#leads-and-heirs) needs all three seats, and open transactions that end within 0.3 s.
 - Full cores are no evidence of slowness for 20 s after a seat's return.
-- [With a seat away](slow-seats.md#with-a-seat-away), the partner had to stay under 90% busy with the shard. Survivors were 73% busy, so a hot shard fitted nowhere.
+- [With a seat away](slow-seats.md#with-a-seat-away), the partner had to stay under 90% busy with the shard. Survivors were 73% busy, so a hot shard probably fitted nowhere.
 
 `dev bench --only uneven --duration 1ms` stages it: a machine begins to starve just as another zone is cut, so no move or election can have avoided it.
 
@@ -42,7 +42,7 @@ I had guessed that the search of `/proc` for orphans was the cost, and it was ne
 | The first acknowledgement | 130 to 490 | 120 to 250 | 30 |
 
 The longest figures are from beside another primary's backlog. Two smaller changes came later, and were not timed alone. The next start no longer reads all free space and visibility maps, which was half of its CPU.
-And a long log no longer makes the seat [defer its inspection](reboots.md), which took 0.3 to 0.4 s. On a quiet machine, all but the first row now take 174 to 528 ms together, with a median of 280 in 26 handovers with a zone down.
+And a long log no longer makes the seat [defer its inspection](reboots.md), which took 0.3 to 0.4 s. On a quiet machine, all but the first row now take 174 to 528 ms together, with a median of 280 in 27 handovers with a zone down.
 
 | Option | |
 |---|---|
@@ -67,7 +67,7 @@ The hold ends at once if the seat wins an election, or can't stand in. **The cos
 ### A handover that fails
 
 If the only partner lacks one record, it can't win, and the shard waits until the starved seat has restarted and won again. So the primary now ends its epoch only once the drain has succeeded and the partner has all that is in the log's files.
-Otherwise it lifts the hold, after 1.3 s at most, and tries again 3 s later. That happened in none of those 26, and twice on the busy machine, while a neighbour was handing over.
+Otherwise it lifts the hold, after 1.3 s at most, and tries again 3 s later. That happened in none of those 27, and twice on the busy machine, while a neighbour was handing over.
 
 ## What it gained
 
@@ -82,7 +82,7 @@ Six machines of one core, on a quiet 32-core AMD EPYC. Builds with and without t
 | 1,800, 70% from 3 s before | Old | 592 to 1,414; median 669 | 130 to 206 | 123 to 158 |
 | | New | 580 to 826; median 627 | 122 to 153 | 119 to 161 |
 
-Those primaries nearly kept up, so **the longest checkout gained nothing there,** and the shard's later ones did. Three machines of one core, on the busy host at 500 a second, do fall behind as the fleet's did:
+Those primaries nearly kept up, so **the longest checkout gained nothing there,** and the shard's later ones did. Three machines of one core, on the busy host at 500 a second, do fall behind as the fleet's did. The old build there is `e95009e2`, which lacks a few other changes too:
 
 | 70% withheld from the cut | Old | New |
 |---|---|---|
@@ -109,7 +109,7 @@ The last three are a little better here. But on three machines they would send a
 
 ## What stands in the way
 
-- **The target of 1 s is met in 15 of those 18 faults, and that of 150 ms in 14.** The three longest were all at 1,600, and two of them followed drains of over 330 ms. A checkout that the loss has delayed then meets the second stall.
+- **The target of 1 s is met in 15 of those 18 faults, and that of 150 ms in 14.** The old build met them in 14 and 12. The three longest were all at 1,600, and two of them followed drains of over 330 ms. A checkout that the loss has delayed then meets the second stall.
 - **The evidence takes 0.6 to 0.9 s,** since the load is read every 0.2 s and one reading may be a burst.
 - **Two primaries of one machine slow each other's handovers.** The first waits for cores that the second's backlog has.
 - **A starved partner.** No move helps a primary whose only partner is starved, and none is made. That machine gives up its reads and now its leads, which is all that it can. The late p99 of 122 to 199 ms above includes such shards.
