@@ -87,9 +87,11 @@ func testAJoinNamesDefinitions(t *testing.T, cluster *devtest.Cluster, join func
 	}
 	c.must("CREATE OR REPLACE " + view)
 
+	c.must("CREATE MATERIALIZED VIEW weights AS SELECT reltuples FROM pg_class")
 	err = join()
 	require.ErrorContains(t, err, "give --accept-refusals:\nREFRESH MATERIALIZED VIEW public.takings: its query reaches a sharded table")
-	c.must("DROP MATERIALIZED VIEW takings; DROP TABLE passes; DROP TABLE rota CASCADE")
+	require.ErrorContains(t, err, "REFRESH MATERIALIZED VIEW public.weights: its query reads one shard's statistics")
+	c.must("DROP MATERIALIZED VIEW takings, weights; DROP TABLE passes; DROP TABLE rota CASCADE")
 }
 
 func testDefinitionsOfABlock(t *testing.T, url string) {
