@@ -84,6 +84,8 @@ func (st *stream) query(sql string) (got result, ran bool) {
 		}
 	case sql == "SHOW server_version":
 		got.columns, got.rows = []string{"server_version"}, [][][]byte{{[]byte("18")}}
+	case sql == "SHOW role": // which confirms a login that came while no primary served
+		got.columns, got.rows = []string{"role"}, [][][]byte{{[]byte("none")}}
 	default:
 		w.t.Errorf("the model lacks the statement %q", sql)
 		return got, false
