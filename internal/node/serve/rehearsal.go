@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
@@ -153,14 +154,17 @@ func (r *rehearsals) rehearse(b *backend.Conn, statements []warmth.Statement, ke
 		if sql := strings.TrimRight(statement.SQL, "; \n"); judge.Tame(sql) && !strings.Contains(sql, ";") {
 			try(func() { b.Query(quietPart, "EXPLAIN (GENERIC_PLAN) "+sql) })
 		}
-		if level := wire.NoLevel(statement.Sequence); level.Sequence != "" {
+		if statement.Sequence != "" {
 			try(func() {
-				for _, call := range []schema.Call{key.CatchUp(level), key.ReadParts([]schema.Part{{Level: level}})} {
+				for _, call := range key.RehearseLevels(statement.Sequence) {
 					idle.queueStatement(quietPart, "", backend.Statement{SQL: call.SQL}, call.Params)
 				}
 				b.Sync(quietPart)
 			})
 		}
+	}
+	if known := r.server.catalogs.durable.Load(); len(statements) > 0 && known != nil {
+		try(func() { b.Query(quietPart, schema.RehearseWrites(known)) })
 	}
 	idle.queueOwn(ownPart, "", schema.Key{}.SealTame(catalog, wire.Tag{}, nil))
 	if b.Settings == 0 {
@@ -189,8 +193,14 @@ func (o *ownPool) rehearse(d *duty.Duty, connections int, key *schema.Key, seque
 			_, _ = schema.DDLPending(ctx, conn)
 			_ = schema.AddEntries(ctx, conn, nil)
 		})
+		try("rehearsed the outbox", func() { _, _, _ = schema.ListOutbox(ctx, conn, 0, nil, 1) })
 		if sequence != "" {
-			try("rehearsed levels", func() { _, _, _ = key.CatchUpAll(ctx, conn, []wire.Level{wire.NoLevel(sequence)}) })
+			try("rehearsed levels", func() {
+				for _, call := range key.RehearseLevels(sequence) {
+					conn.ExecParams(ctx, call.SQL, call.Params, nil, []int16{pgtype.BinaryFormatCode}, nil).Read()
+				}
+				_, _, _ = key.CatchUpAll(ctx, conn, []wire.Level{wire.NoLevel(sequence)})
+			})
 		}
 		if err == nil {
 			err = o.rehearse(d, connections-1, key, sequence)

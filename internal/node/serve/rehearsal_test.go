@@ -75,3 +75,22 @@ func TestAReplicaPlansItsPrimarysTameStatementsAndRunsNone(t *testing.T) {
 	n.awaitBusily(t, "SELECT CASE WHEN count(*) = 4 THEN 'all' ELSE '' END FROM pg_stat_activity WHERE usename = 'app'")
 	require.Equal(t, "400", n.value("SELECT count(*) FROM public.planned"))
 }
+
+func TestABackendHasPlannedTheCheckOfARowBeforeItsFirstWrite(t *testing.T) {
+	n := startNode(t, 4)
+	n.ddl("CREATE TABLE planned (k int)", "SELECT zoneproof.shard_table('planned', 'k')")
+	n.awaitJudge()
+	require.NoError(t, n.pg.Conn(t, postgres.Superuser).Exec(t.Context(), "SET event_triggers = off; GRANT pg_read_all_stats TO app").Close())
+	n.seat.gate.Lock()
+	n.seat.free = true
+	n.seat.gate.Unlock()
+	for range 400 {
+		n.must(query("SELECT 1"))
+	}
+	n.seat.become(wire.Replica)
+	planned := query("SELECT count(*) > 0 FROM pg_backend_memory_contexts WHERE name = 'CachedPlan' AND ident LIKE '%is_own' || '_hash%'")
+	for deadline := time.Now().Add(patience); n.begin(onReplica).do(wire.Commit, planned).rows[0] != "t"; time.Sleep(100 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no backend has rehearsed it")
+		n.seat.durable.Add(1 << 20)
+	}
+}
