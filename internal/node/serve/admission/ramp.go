@@ -2,7 +2,7 @@ package admission
 
 import "time"
 
-// A backend's first write costs six times as much as a later one, and no replica can rehearse it. If a new primary's backlog
+// A backend's first write costs several times as much as a later one, and no replica can rehearse all of it. If a new primary's backlog
 // took all its warm backends at once, no transaction would end for 200 ms. Nor would the node's own calls, which other shards wait for.
 const (
 	rampStart = 2                     // backends for each core
@@ -23,11 +23,11 @@ func (s *scheduler) beginRamp(now time.Time, st *stream) {
 	}
 }
 
-// freeFor is how many more backends a class could have now.
-func (s *scheduler) freeFor(now time.Time, c *class) int {
-	limit := s.limitFor(c)
-	if c.mayWrite && !c.joins && !s.ramp.began.IsZero() {
-		limit = min(limit, s.ramp.base+max(s.limits.Cores, 2)*(rampStart+int(now.Sub(s.ramp.began)/rampStep)))
+// rampBars reports whether a class must wait for the ramp. No share is counted from that: a key that
+// might take only as many as it left would get two, and the hottest one's backlog would be served last.
+func (s *scheduler) rampBars(now time.Time, c *class) bool {
+	if !c.mayWrite || c.joins || s.ramp.began.IsZero() {
+		return false
 	}
-	return limit - s.held
+	return s.held >= s.ramp.base+max(s.limits.Cores, 2)*(rampStart+int(now.Sub(s.ramp.began)/rampStep))
 }

@@ -211,7 +211,7 @@ func (s *scheduler) dispatch(now time.Time) {
 	defer s.order.restore()
 	isOpen := func(c *class) bool { return s.isOpen(now, c) }
 	for c := s.order.best(isOpen, s.mostStrangers()); c != nil; c = s.order.best(isOpen, s.mostStrangers()) {
-		f, free := c.ready.first().value, s.freeFor(now, c)
+		f, free := c.ready.first().value, s.limitFor(c)-s.held
 		switch {
 		case c.kind != Unkeyed && c.slow >= max((reserveDivisor-1)*free, leastShare):
 			s.order.passOver(c) // slow streams of one kind leave an eighth of the backends to the others
@@ -229,7 +229,7 @@ func (s *scheduler) dispatch(now time.Time) {
 
 // isOpen reports whether the node has room for a class. The answer is the same for all of one way.
 func (s *scheduler) isOpen(now time.Time, c *class) bool {
-	return s.freeFor(now, c) > 0 && (c.joins || s.slots < s.limits.slots()) && (!c.mayWrite || s.mayWrite(now))
+	return s.held < s.limitFor(c) && !s.rampBars(now, c) && (c.joins || s.slots < s.limits.slots()) && (!c.mayWrite || s.mayWrite(now))
 }
 
 // lend admits a stream, or passes its class over for want of a backend.
