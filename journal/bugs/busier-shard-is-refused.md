@@ -7,10 +7,11 @@ An independent tester of overload also saw other keys' checkouts refused beside 
 Beside the hot row, it went by the transactions' first keys, and so blamed their waits on the whole shard.
 
 **Fix.** A primary's status says whether its machine is full. While most are, a router measures each shard's requests against that shard's own usual wait, so only a key or a statement can be slow.
-If a shard does then hold up a pool, the other machines fall idle, and the usual rules return. Requests that begin with one statement also have [a lane of their own](../decisions/pools.md#the-rules-now).
+If a shard does then hold up a pool, the other machines fall idle, and the usual rules return. Requests that begin with one statement also have [a lane of their own](../decisions/pools.md#the-rules-now), and a pool is refused only if its own requests have been late.
 
 **What could not work.** Waits alone don't tell. Until the first refusal, a closed loop and a pool with a long queue send a router the same requests at the same times.
 
 **Cost.** A status has one more field, which 0.4.0 ignores and never sets. On one full machine, a shard that takes most of the cores is not refused for the others' sake.
 
-**Tests.** `TestTheBusierShardOfAFullMachineIsNotRefused` and `TestASlowStatementIsNotBlamedOnItsShard`.
+**Tests.** `TestTheBusierShardOfAFullMachineIsNotRefused`, `TestASlowStatementIsNotBlamedOnItsShard` and `TestAPoolIsNotRefusedForAnothersWaits`.
+The tester's script passed in one of two runs on three busy cores, and in the other 1 of 1,708 checkouts was refused. Some of those checkouts did wait over a second for the node in that run.

@@ -24,6 +24,6 @@ One run each, with the cluster on three busy cores:
 | 0.5 s | 48; 1,272 | 7.0; 3.4 s | 24.5; 8.9 s | 39; 11 |
 | 4 s | 298; 1,992 | 6.3; 0.2 s | 24.1; 8.2 s | 42; 32 |
 
-Under one in a hundred of the other checkouts is [still refused by its router](busier-shard-is-refused.md), so the tester's script does not yet pass.
+Routers also [refused a few of the other checkouts](busier-shard-is-refused.md). That is now rarer, but the tester's script does not pass every time.
 
 **Tests.** `TestARowThatIsReachedUnderOtherKeysLeavesBackendsToOthers`, `TestAKeysQueueHoldsFewBackendsOfOtherShards`, `TestARowsQueueKeepsItsOrderWhileItsHolderIsPrepared`, `TestASlowRowUnderSiegeAnswersInTime` and `TestATurnGoesByItsStatementsKey`.

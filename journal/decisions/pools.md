@@ -29,6 +29,7 @@ No threshold mends that. With an eighth in place of a half the wait was 5.3 s, a
 
 - Every 50 ms a router looks at the requests that are still waiting. A lane's *debt* is their time beyond three usual waits, and prompt requests pay it off. It is slow after 250 ms in debt, counted only while the same pool's others are served.
 - A lane is a key, a first statement, or a shard. A late request answers to the narrowest in which it found others, so a hot row that is reached under other keys is not blamed on its shard.
+- A pool's own requests must have been late for as long. Another pool may begin with the same statement, and want other rows.
 - A connection counts from its login, and is spare only if it has been idle for a whole round trip.
 - Slow lanes that hold an eighth of a pool are refused once it has been seen to run out for 100 ms. A sixteenth is then kept spare. Each shard is left twice an equal share, which on four shards is the half that it had before.
 - Primaries say when their machines are full. If most are, [a shard is measured against itself](../bugs/busier-shard-is-refused.md).
@@ -63,6 +64,33 @@ That table is from before the rule for many slow shards, below.
 **A refused buyer waits longer than it would in a queue,** since retries come in no order, and pause for up to a second. Behind ten slow partners at 450,000, the longest rose from 11 to 17 s. On starved shards it was about 21 s either way.
 So this shortens the others' waits, and never the longest checkout. Only moving the lead does that.
 
+## On real clusters
+
+Few shards give a router all the evidence that the old rules needed, so little should change there. `dev bench --only slow-partners --cores 12 --rate 4000` has 16 shards, of which two get slow partners. Three runs each, alternately, on quiet cores:
+
+| | Old rules | New |
+|---|---|---|
+| Other shards' p99, ms. Their median is 93, since the zones are 20 ms apart | 247; 240; 240 | 203; 239; 217 |
+| The slow shards' longest, s | 3.5; 4.9; 3.9 | 3.1; 5.3; 6.1 |
+| Refusals while they were slow | 1,447; 3,746; 1,699 | 0; 2,463; 2,242 |
+| Refusals once they were well again | 44; 1,454; 534 | None |
+| A router's µs for a request, in `peak` | 147; 144; 141 | 148; 143; 148 |
+
+### A refusal had become dear
+
+Under either rules, `slow-shard` and `hot-key` kept the others waiting for over a second, where [they once waited 0.1 s](queues.md#refusing-early-or-queueing). There were two causes.
+
+`slow-shard` starved only a primary, which has since learned to hand over, and then filled the others' cores. It now starves all three seats.
+
+And pgx forgets a prepared statement when a query fails. A `Prepare` now waits for some primary to confirm the catalog, and a router asked the nearest, which might be the slow one. Each request is refused about ten times, so
+those waits took the half of the pool that the refusals had freed. A primary that has just been slow is now asked last. Single runs of `slow-shard`, on four cores of a busy machine:
+
+| | A refused try: mean and longest, ms | Tries | The others' p99, ms |
+|---|---|---|---|
+| The nearest primary confirms | 7.6; 59 | 33,000 | 1,946 |
+| **A slow one is passed over** | 6.3; 33 | 50,000 | 832 |
+| And the client doesn't prepare again, as a sale's doesn't | | 110,000 | 154, and 48 after the first second |
+
 ## What failed
 
 These figures are from drafts.
@@ -80,4 +108,6 @@ Not built: a verdict from the node, which sees all routers' requests. Over half 
 
 - **A pool that healthy requests nearly fill.** At 600,000 they need 72%, and each refusal holds a connection for up to three round trips. The fleet's highest rate was of this kind, and needs larger pools or fewer crossings.
 - **The first 2 s after a failover,** in which requests are held. Five starved winners take 300 connections of each pool in that time, at 600,000.
+- **A driver that prepares again after each refusal.** It waits for up to two round trips to a primary and its replica, since a router has one such question out at a time. To spare it that, DDL would have to wait for routers' leases.
 - A pool that opens connections as it needs them looks full at its high-water mark.
+- A router still [steps aside under its own load](../bugs/door-swings-a-crowd.md). Its pings don't tell its own queue from a slow host or link, for which it must.

@@ -41,6 +41,9 @@ type pool struct {
 	varied, mixed time.Time
 	// served is when a visit last ended in good time.
 	served time.Time
+	// It has had a late visit at so many ticks in a row, up to the one at late. That had lasted for standing when it suffered.
+	lateTicks      int
+	late, suffered time.Time
 	// churn counts the connections that closed in their youth, as of churned. It fades over that time.
 	churn   float64
 	churned time.Time
@@ -89,6 +92,9 @@ func (p *pool) free() int { return max(min(p.spare, p.size-p.busy-1), 0) }
 // pressed reports whether slow lanes keep others waiting for the pool. If they hold less than half, it must have been seen to run
 // out, since it may be larger than it looks. From then on a margin is kept spare, for as long as that takes refusals.
 func (p *pool) pressed(now time.Time) bool {
+	if now.Sub(p.suffered) >= memory { // it was other pools that made the lanes slow
+		return false
+	}
 	return p.filledBy(p.stuck) || now.Sub(p.ranOut) < memory && margin*p.free() <= p.size && matters*p.stuck > p.size
 }
 
@@ -108,6 +114,19 @@ func (p *pool) overdrawn(shard, shards int) bool {
 // shared reports whether a connection that is given back could serve somebody else.
 func (p *pool) shared(now time.Time) bool {
 	return now.Sub(p.mixed) < memory && p.keeps(now)
+}
+
+// noteLate takes a visit that is late at a tick, and when the last tick was.
+func (p *pool) noteLate(now, last time.Time) {
+	if p.late.Equal(now) {
+		return
+	}
+	if !p.late.Equal(last) {
+		p.lateTicks = 0
+	}
+	if p.late, p.lateTicks = now, p.lateTicks+1; p.lateTicks >= int(standing/tick) {
+		p.suffered = now
+	}
 }
 
 func (p *pool) stick(shard, n int) {

@@ -165,6 +165,7 @@ func (r *Referee) admit(now time.Time, v *Visit) {
 
 // tick judges the visits that have not ended.
 func (r *Referee) tick(now time.Time) {
+	last := r.ticked
 	r.ticked = now
 	r.survey(now)
 	for id, l := range r.lanes {
@@ -174,6 +175,7 @@ func (r *Referee) tick(now time.Time) {
 	for _, v := range r.visits {
 		if wait, allowance := v.waiting(now), r.allowance(now, v); allowance > 0 && wait > allowance {
 			v.late(now, wait, allowance)
+			v.connection.pool.noteLate(now, last)
 			// A stall that stops the whole pool is over before anything could be refused.
 			if now.Sub(v.connection.pool.served) < 2*tick {
 				v.stand(now, wait)

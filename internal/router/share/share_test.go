@@ -212,6 +212,38 @@ func TestASlowStatementIsNotBlamedOnItsShard(t *testing.T) {
 	}
 }
 
+// The other application begins with the same statement, but wants no hot row.
+func TestAPoolIsNotRefusedForAnothersWaits(t *testing.T) {
+	s, a, other := newSale(), newApplication(64), newApplication(3)
+	s.warm(a)
+	for _, c := range other.idle {
+		s.Join(s.now(), c, PoolID{Application: "other"})
+	}
+	s.cost[statement(1)] = 2 * ms
+	var slow buyers
+	refused := 0
+	s.run(5*time.Second, func() {
+		s.ask(a, &slow, s.keyOn(0), Write, 1)
+		s.buy(a, new(buyers), s.keyOn(1, 2, 3))
+		if s.elapsed%(50*ms) != 0 {
+			return
+		}
+		for _, c := range other.idle {
+			key := s.keyOn(0, 0, 1)
+			visit, err := s.enter(c, Request{Shard: int(key % shards), Key: key, Statement: 1, Epoch: 1})
+			if err != nil {
+				refused++
+			}
+			s.after(trip, func() {
+				visit.Waited(trip)
+				visit.Leave(s.now())
+			})
+		}
+	})
+	require.NotZero(t, slow.refused)
+	require.Zero(t, refused)
+}
+
 func TestAShardThatAnswersNothingLeavesThePoolToTheOthers(t *testing.T) {
 	s, a := newSale(), newApplication(64)
 	s.warm(a)
