@@ -46,3 +46,18 @@ So the kernel's part for the clients alone is a third, and all the cuts in sight
 
 A weight takes nothing from others while cores are free, and on full ones only what the door needs for their own requests. `Nice` would add nothing, since it counts only within a cgroup.
 The benchmark sets the weight through Linux's autogroups, which use the same mechanism. systemd has only checked the unit's syntax. `zoneproof dev up` sets none.
+
+## Result
+
+    taskset -c 0-15 scripts/time-door bin/zoneproof 16 30 12 --events 1024 --headliners 200 --clients 768 --connections 768
+
+These are three runs of `ae5fffdc` on a quiet 32-core AMD EPYC virtual machine, with data in memory. The host withheld much CPU from the first. Every sale passed its checks.
+
+| 16 shards | Requests a second | Times straight to routers |
+|---|---|---|
+| Straight to routers | 9,907; 12,338; 12,021 | |
+| Through a door | 5,763; 7,078; 6,924 | 0.58; 0.57; 0.58 |
+| With the weight | 9,612; 11,016; 12,333 | 0.97; 0.89; 1.03 |
+
+**The target is met with the weight, and missed without.** The weighted sale comes last, when the cluster is warmest. With the variants taking turns inside one sale, a weighted door
+served 13,600 to 16,800 transactions a second, and routers 17,000 to 20,300, which is 0.8. With one shard the weight changed nothing.

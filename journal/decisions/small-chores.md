@@ -54,3 +54,19 @@ To list them every few seconds would count new backends as another's load. Inste
 | Not encoding the unchanged part of a heartbeat | 1% | Finding it unchanged costs about as much |
 
 **A wrong guess:** that starting some 500 backends was most of a short sale's gap. The first working version started as many.
+
+## Result
+
+    taskset -c 0-7 scripts/time-sale BINARY 16 4 --lookups 0 --duration 6s
+
+The builds ran side by side on a 32-core AMD EPYC virtual machine, beside a third cluster. The host withheld much CPU from the first run.
+
+| 16 shards, requests a second | `6dbc95c` | `ae5fffdc` | Ratio |
+|---|---|---|---|
+| Healthy | 1,724; 2,535; 2,898 | 1,314; 2,262; 2,250 | 0.76; 0.89; 0.78 |
+| With a zone down | 2,561; 2,710; 3,144 | 2,237; 2,407; 3,066 | 0.87; 0.89; 0.98 |
+
+That is not a gain from a half to 0.8. When the ratio was a half, the first working version served 4,200 and 0.4.0 served 2,100, so it is mostly the older build that was slower here.
+The changes above come to a few percent, and 0.4.0 was not timed with the mended script.
+
+What stands in the way is still [a wake-up for each step](wake-ups.md), in 48 nodes and their PostgreSQLs that can share none.

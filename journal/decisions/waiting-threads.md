@@ -44,3 +44,24 @@ Earlier tries that gained nothing, against 8,200 to 8,800 with the independent c
 ## Cost
 
 A process that uses a quarter of a core reads one small file for each thread, five times a second. A kernel that keeps no `schedstat` leaves the old rule.
+
+## Result
+
+    taskset -c 0-9 scripts/time-door BINARY 1 3 6 --style orm --headliners 30 --clients 256 --connections 256 --duration 6s
+
+Three builds ran side by side on the quiet machine, and changed cores in each of three runs. Each run has two sales of each kind. `ae5fffdc` has other changes too. The host withheld much CPU from the first run.
+
+| One shard, requests a second | 0.3.1 | 0.4.0 | `ae5fffdc` |
+|---|---|---|---|
+| On 6 cores, through a door | 9,475; 10,194; 10,234; 9,977 | 8,616; 8,742; 8,825; 8,435 | 9,275; 9,365; 9,653; 9,596 |
+| In the first run | 5,760; 9,199 | 6,132; 6,962 | 6,713; 8,622 |
+| Straight to routers | 11,207; 11,305; 11,634; 11,325 | 10,666; 11,061; 11,738; 10,977 | 10,433; 10,580; 10,884; 9,966 |
+| In the first run | 11,612; 8,359 | 11,351; 8,116 | 10,758; 7,779 |
+| `time-sale` on 4 cores, with the first run first | 5,628; 8,100; 8,882 | 5,582; 8,493; 9,613 | 5,659; 8,781; 8,463 |
+| An ORM's transactions to routers on 4 cores, on a busy machine | | 6,900; 6,100 | 8,100; 7,700 |
+
+Where 0.4.0 is trapped, as in the first and last rows, the gain is a tenth to a fifth. **The target is not shown to be met.** Through a door, this build serves 0.95 times what 0.3.1 does, and 0.4.0 served 0.87.
+Neither the independent client nor a recent PgBouncer was at hand, so nothing was timed beside the peer.
+
+**Straight to routers on 6 cores, it served 6% less than 0.4.0, and the cause is not known.** The node had two threads there anyway. Switching the rule within one sale showed no loss,
+but that table's noise is as large. The suspects are routers' second threads, their [calm monitor](door-weight.md#options), and the other changes since 0.4.0.
