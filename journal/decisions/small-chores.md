@@ -53,7 +53,7 @@ To list them every few seconds would count new backends as another's load. Inste
 | Fewer trial logins | 1.1% | Damage would be found later |
 | Not encoding the unchanged part of a heartbeat | 1% | Finding it unchanged costs about as much |
 
-**A wrong guess:** that starting some 500 backends was most of a short sale's gap. The first working version started as many.
+**A wrong guess:** that starting backends was most of a short sale's gap. About 215 ran, against the first working version's 150, and they took the same share.
 
 ## Result
 
