@@ -87,16 +87,47 @@ func TestAThrongAtASlowRowStaysOutOfPostgreSQL(t *testing.T) {
 	w.burst(hot, machine.Backends/2-8)
 	w.runUntil(100 * ms)
 	hot.prepared = explainedFor + 100*ms
-	w.runUntil(8 * time.Second)
+	w.runUntil(turnPatience + (rowWidth+1)*hot.prepared)
 	require.LessOrEqual(t, w.mostLockWaiters, rowWidth)
 	w.requireEmpty()
 }
 
 func TestAThrongWaitsForOneHolderHoweverLong(t *testing.T) {
-	w, hot := newWorld(t, machine, 1), checkouts(1, 1e6, ms)
-	hot.lock, hot.row, w.locks["counter"] = "counter", 1, nil
+	w, hot := newWorld(t, machine, 1), checkouts(1, 1e6, 10*ms)
+	hot.lock, hot.row = "counter", 1
+	w.idle[""], w.backends = machine.Backends, machine.Backends
 	w.burst(hot, 3*leastCrowd)
-	w.after(30*time.Second, func() { w.freeLock("counter") })
+	w.runUntil(100 * ms)
+	require.NotZero(t, hot.done)
+	w.takeLock("counter", func() { w.after(30*time.Second, func() { w.freeLock("counter") }) })
+	w.runUntil(3 * time.Second)
+	require.Len(t, w.locks["counter"], 3*leastCrowd-hot.done, "only PostgreSQL can see a deadlock")
 	w.runUntil(time.Minute)
 	require.Equal(t, 3*leastCrowd, hot.done)
+}
+
+func TestASmallThrongThatKeepsComingIsNotRefused(t *testing.T) {
+	w, hot := newWorld(t, machine, 1), checkouts(1, 1e6, 50*ms)
+	hot.lock, hot.row = "counter", 1
+	for at := time.Duration(0); at < 20*time.Second; at += 10 * ms {
+		w.burst(hot, 2*leastCrowd-len(w.streams))
+		w.runUntil(at + 10*ms)
+	}
+	require.Zero(t, hot.refused)
+}
+
+func TestAThrongGoesInBeforePostgreSQLLooksForItsHoldersDeadlock(t *testing.T) {
+	w, hot := newWorld(t, machine, 1), checkouts(1, 1e6, 10*ms)
+	hot.lock, hot.row = "counter", 1
+	w.idle[""], w.backends = machine.Backends, machine.Backends
+	w.burst(hot, 3*leastCrowd)
+	w.runUntil(100 * ms)
+	hot.cost = time.Hour // of the holder's next statement
+	for w.rows[1].holder == nil || w.rows[1].holder.state != running {
+		require.Less(t, w.now.Sub(w.start), time.Second)
+		w.runUntil(w.now.Sub(w.start) + statementCost/2)
+	}
+	require.NotZero(t, w.parked)
+	w.runUntil(w.now.Sub(w.start) + 900*ms)
+	require.Zero(t, w.parked)
 }

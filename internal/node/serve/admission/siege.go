@@ -3,8 +3,6 @@ package admission
 import (
 	"slices"
 	"time"
-
-	"zoneproof/internal/terse"
 )
 
 // A transaction that comes to a hot row after it has begun under another key holds a backend while it waits, here or on
@@ -55,9 +53,8 @@ func (s *scheduler) relieve(now time.Time, r *row) {
 // overdue reports whether the first of a row's queue has waited too long.
 func (r *row) overdue(now time.Time) bool {
 	waited := now.Sub(r.waiting[0].asked)
-	if r.siege.ever && waited >= turnPatience {
-		return true
+	if !r.siege.ever {
+		return waited >= turnPatience && r.keepsThrong(now)
 	}
-	patience := terse.Choose(now.Sub(r.moved) < explainedFor, turnPatience, stillPatience)
-	return r.keepsThrong() && (waited >= patience || r.throng.standing.expels(now, waited))
+	return waited >= turnPatience || r.keepsThrong(now) && r.throng.standing.expels(now, waited)
 }

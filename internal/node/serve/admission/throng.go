@@ -5,8 +5,8 @@ import "time"
 // On full cores a row changes hands so slowly that it seems to stand still. If a crowd of many keys' transactions were then let
 // into PostgreSQL, it would wait there with no order and no deadline. So it stays in the row's queue, which has both.
 
-// stillPatience replaces turnPatience if the row does come to stand still, since its holder may be waiting for one of the crowd.
-const stillPatience = turnPatience / 2
+// stillPatience is how long the row may stand still before they do go in. Its holder may be slow, or be waiting for one of them.
+const stillPatience = 2 * time.Second
 
 // throng is such a crowd.
 type throng struct {
@@ -30,10 +30,18 @@ func (r *row) countThrong() {
 			keys++
 		}
 	}
-	r.throng.present = keys > leastCrowd || r.throng.present && r.running+len(r.waiting) > leastCrowd/2
+	r.throng.present = keys > leastCrowd || r.throng.present && len(r.waiting) > 0
 }
 
-// keepsThrong reports whether a row's waiters stay out of PostgreSQL. Those who all wait for one holder don't, however long it takes.
-func (r *row) keepsThrong() bool {
-	return r.throng.present && r.throng.passed.After(r.waiting[0].asked) && !r.hasTimed()
+// keepsThrong reports whether a row's waiters stay out of PostgreSQL.
+func (r *row) keepsThrong(now time.Time) bool {
+	t := &r.throng
+	return t.present && t.passed.After(r.waiting[0].asked) && now.Sub(t.passed) < stillPatience && !r.hasTimed() && !r.holderWaitsHere(now)
+}
+
+// holderWaitsHere must hold before PostgreSQL looks for the holder's deadlock, which it does only once. A cycle
+// that it found later would fail each waiter in turn, in place of the holder.
+func (r *row) holderWaitsHere(now time.Time) bool {
+	h := r.holder
+	return h != nil && h.state != resting && now.Sub(h.started) >= explainedFor
 }

@@ -114,7 +114,7 @@ func (s *scheduler) forgetUnused(r *row) {
 
 func (s *scheduler) freeRows(now time.Time) {
 	for _, r := range s.rows {
-		if s.relieve(now, r); len(r.waiting) > 0 && now.Sub(r.moved) >= r.patience() && !r.keepsThrong() {
+		if s.relieve(now, r); len(r.waiting) > 0 && now.Sub(r.moved) >= r.patience() && !r.keepsThrong(now) {
 			s.startGroup(now, r, len(r.waiting))
 		}
 	}
