@@ -11,10 +11,14 @@
 
 In one run each, 4,714 statements were late before, the longest by 19 s. With the first fix 442 were, and with both 1,384, by up to 16 s. The runs differ most by their failovers.
 
-**Still open.**
+**Three more are fixed.** A node served its oldest waiter, which had used nearly all of its 9 s, and now [sets those aside](../decisions/past-capacity.md) (`TestWhatIsAdmittedPastCapacityHasTimeLeftToRun`).
+Shard 0's node, which holds the queue of every read across shards, [was replaced when it starved](starved-primary-taken-for-lost.md). And a sixth of its time went to [searches for deadlocks](deadlock-searches-hold-up-prepared-parts.md).
 
-- A node serves its oldest waiter, which far past capacity has used nearly all of its 9 s. On starved cores the rest of the statement takes seconds more. The cure is to refuse at once what can't begin in good time.
-- Shard 0 holds the queue of every read across shards. Its node got a third of a core, fell silent, and was replaced up to three times in 30 s, though no primary gave way for slowness. [That is fixed](starved-primary-taken-for-lost.md).
-  A sixth of its time went to routers' searches for deadlocks, each of which lists all of its streams.
+**Still open.** In four runs with the first and last of those, 211 to 1,598 statements were late, and the longest took 15 to 22 s. That node had a fifth of a core.
 
-**Test.** `TestAQueueThatIsTooLongRefusesEarly` shows the first of these, and is expected to fail.
+- All its places to prepare were taken, and 631 requests were waiting for prepared parts, beside 2,287 in the queue for backends. A request may wait for those parts again once it has a backend, and a commit has its own waits.
+  [Holding back commits across shards](../decisions/past-capacity.md#what-failed) left 43 late in one run.
+- A hot row whose holders take over 2 s to commit still lets its crowd into PostgreSQL, where a statement took 11.7 s.
+- The last of a single burst, with nobody behind it, is still let in at its deadline.
+
+**Test.** `TestTheLastOfOneBurstHasTimeLeftToRun` shows the last of these, and is expected to fail.

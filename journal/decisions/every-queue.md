@@ -31,6 +31,8 @@ A router looks for clients that have left every 100 ms, and abandons their strea
 
 ## What is left, worst first
 
+The first three were [worked on later](past-capacity.md). Finishing now goes first and searches share a list, but an early refusal proved worse than a late one.
+
 1. **The six own connections serve everything in one order.** Decisions and finishes wait behind the checks that follow clients' errors, and each takes two or three round trips of a process that may be 50 ms late.
    With 5,000 connections on three cores, of which a host withheld 40%, commits across shards took up to 12.8 s. Finishing first, and in one round trip, is the next step.
 2. **A full queue for backends refuses late.** Only a key's own queue is refused at once, so past capacity others wait their 9 s, and [have no time left to run](../bugs/reads-across-shards-outlast-ten-seconds.md).
