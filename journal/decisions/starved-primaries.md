@@ -93,6 +93,18 @@ Those primaries nearly kept up, so **the longest checkout gained nothing there,*
 
 So a primary that would just have coped pays for a second stall. We keep the rule, since that cost is bounded and the other is not.
 
+A last set asked for more than the starved machine could give, with one fault a run. The real host withheld CPU too, by 36 to 172 core-seconds a run, and least in the old build's third. So the figures are rough:
+
+| Machines, rate and share withheld | Longest checkout, old | New | Longest after the return, old | New |
+|---|---|---|---|---|
+| 6, 1,100, 80% | 5,663; 5,687; 2,282 | 3,191; 3,643; 3,427 | 7,712; 5,338; 125 | 603; 563; 404 |
+| 6, 1,600, 80% | 7,258; 6,246; 3,481 | 4,910; 7,102; 3,995 | 14,151; 9,088; 239 | 1,556; 6,896; 912 |
+| 6, 2,400, 70% | 7,066; 5,263; 2,961 | 2,968; 4,061; 5,491 | 14,557; 12,890; 4,648 | 2,411; 4,776; 6,235 |
+| 3, 1,000, 70% | 7,552; 6,805; 6,853 | 5,945; 5,164; 5,382 | 12,066; 13,094; 6,416 | 5,797; 4,772; 5,588 |
+
+The old build yielded there too, by the queue's rule, in 9 of 12 runs. From the epoch's end to the next primary it took 650 to 3,176 ms, with a median of 1,972. The new one took 319 to 911 ms, with a median of 578, in 15 handovers.
+**Neither comes near 1 s** under such loads. Other shards' late p99 was as long as the starved one's, since all share one pool.
+
 ## Heirs
 
 Elections already went by room, but gave every shard the same work. A hot shard now counts three times its replica's, if that is more. In 24 simulated fleets of 32 shards on 18 uneven machines, this is what the fullest machine was asked for just after a zone's loss:
@@ -109,7 +121,7 @@ The last three are a little better here. But on three machines they would send a
 
 ## What stands in the way
 
-- **The target of 1 s is met in 15 of those 18 faults, and that of 150 ms in 14.** The old build met them in 14 and 12. The three longest were all at 1,600, and two of them followed drains of over 330 ms. A checkout that the loss has delayed then meets the second stall.
+- **The target of 1 s is met in 15 of the first 18 faults, and that of 150 ms in 14.** The old build met them in 14 and 12. The three longest were all at 1,600, and two of them followed drains of over 330 ms. A checkout that the loss has delayed then meets the second stall.
 - **The evidence takes 0.6 to 0.9 s,** since the load is read every 0.2 s and one reading may be a burst.
 - **Two primaries of one machine slow each other's handovers.** The first waits for cores that the second's backlog has.
 - **A starved partner.** No move helps a primary whose only partner is starved, and none is made. That machine gives up its reads and now its leads, which is all that it can. The late p99 of 122 to 199 ms above includes such shards.
