@@ -91,6 +91,18 @@ those waits took the half of the pool that the refusals had freed. A primary tha
 | **A slow one is passed over** | 6.3; 33 | 50,000 | 832 |
 | And the client doesn't prepare again, as a sale's doesn't | | 110,000 | 154, and 48 after the first second |
 
+**On two shards, no gain is shown, and a loss is not ruled out.** Each experiment offers twice a rate that it has just measured. In the alternating runs below the host withheld up to a fifth of the CPU, in bursts,
+and the offers came to between 1.2 and 14 times what was served. They were higher in most runs of the new build. They should be repeated on a quiet machine.
+
+| The others' p99 in ms, and what the slow side sold a second | Old | New |
+|---|---|---|
+| `slow-shard` | 1,313, 382; 760, 397; 1,980, 370 | 3,658, 311; 2,391, 302; 2,863, 412 |
+| With a client that doesn't prepare again | 117, 452; 329, 401; 406, 408 | 360, 342; 389, 314; 116, 436 |
+| `hot-key` | 762, 335; 355, 166; 2,410, 156 | 5,035, 71; 3,506, 75; 3,122, 165 |
+| With such a client | 52, 299; 316, 183; 725, 171 | 1,340, 72; 685, 80; 323, 166 |
+| The same, on four shared cores | 74, 304; 107, 314; 309, 178 | 122, 200; 165, 175; 71, 200 |
+| `hot-key` on a quiet host, before the last two changes | 1,323, 386; 1,259, 410; 1,444, 382 | 1,327, 355; 1,157, 384; 1,169, 359 |
+
 ## What failed
 
 These figures are from drafts.
