@@ -22,6 +22,7 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/wire"
 )
 
 // unwatched says why a command needs no run beside a tenant's code. A name that ends in a space stands for all below it.
@@ -254,7 +255,15 @@ func (w *watch) backUpAndRestore(place string) {
 	w.Wipe(seats...)
 	w.Start(seats...)
 	w.run("vouch --zone a --dry-run", "")
-	w.run("backup restore-shard --shard 1", "")
+	// A restore goes on if its answer is lost, and is refused when it is repeated.
+	const restore = "backup restore-shard --shard 1"
+	require.EventuallyWithT(w.t, func(t *assert.CollectT) {
+		printed, err := w.command(restore).CombinedOutput()
+		if !strings.Contains(string(printed), "its disk has data") || w.Process("node:1a").Role != wire.Primary {
+			require.NoError(t, err, string(printed))
+		}
+	}, patience, poll, restore)
+	w.judge(restore)
 	w.Steady()
 	w.sql("SELECT zoneproof.reference_table('lands')", "SELECT zoneproof.reference_table('tenant.towns')",
 		"SELECT zoneproof.check_constraints('tenant.tickets')", "SELECT zoneproof.check_constraints('claims')", "SELECT zoneproof.sweep_global_indexes()")

@@ -9,9 +9,12 @@ import "time"
 // room is left over, and otherwise a refusal, while there is still time to run. Meanwhile they cost nothing.
 
 const (
-	// A queue is too long once somebody has waited in it for overloadProof, all the while that it moved. That is well
-	// over what a failover's backlog takes. From then on nobody keeps a place in it for longer than overloadWait.
-	overloadProof, overloadWait = 2 * time.Second, time.Second
+	// A queue is too long once somebody has waited in it for overloadProof, all the while that it moved. That is
+	// over what a failover's backlog takes on full cores, whose longest wait is least if all keep their order.
+	// From then on nobody keeps a place in it for longer than overloadWait.
+	overloadProof, overloadWait = 4 * time.Second, time.Second
+	// hurry is the most patience of one who is refused at once if it would miss its deadline.
+	hurry = 2 * time.Second
 	// It is long if those who leave it have waited for longWait, and moves if one does in each longestGap.
 	longWait, longestGap = 4 * slowAfter, time.Second
 	// leastCrowd is how many it must hold. Fewer are waiting for slow work, and not for the node.

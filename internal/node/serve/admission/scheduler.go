@@ -76,8 +76,8 @@ func (s *scheduler) arrive(now time.Time, st *stream) {
 	if len(f.waiters) == 0 {
 		f.moved, f.pace = now, 0
 	}
-	// Only one who is in a hurry is refused at once: see overloadProof.
-	hopeless := st.Patience <= overloadProof && time.Duration(len(f.waiters))*f.pace > st.Patience
+	// Only one who is in a hurry is refused at once.
+	hopeless := st.Patience <= hurry && time.Duration(len(f.waiters))*f.pace > st.Patience
 	hopeless = hopeless || st.Joins && st.Kind.keyed() && s.refuses(now, &f.siege, len(f.waiters))
 	st.flow, st.inFlow.value, st.alarm.value, st.asked = f, st, st, now
 	f.class.role.streams++
