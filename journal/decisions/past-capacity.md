@@ -41,6 +41,8 @@ Each had 3 shards on 3 cores of a quiet AMD EPYC machine, and 4,000 connections.
 We took the two apart. Once somebody has waited 2 s in a queue that moved, whoever has waited 1 s is *set aside*: served only when nobody else can be, and refused at two thirds of its patience.
 A queue with shorter waits is served as before, which covers a failover's backlog at 60% load. A request with under 2 s of patience, which a router gives to spare a pool, is still refused at once.
 
+[A fleet](fleet-0.4.1.md#what-was-found) then showed backlogs of 2 to 3 s after a zone's loss, so the 2 s became 4. The figures below are with 2.
+
 ## Result
 
     zoneproof dev bench --only surges --cores 3 --clients 4000 --duration 4s --repeats 1 --binary BUILD
