@@ -1,4 +1,4 @@
-# A definition was stored in another way on one shard, or by a block
+# A definition was stored in another way on one shard, or by a block (open)
 
 **Found by** independent testers of notifications, of growth, of schemas and of the design, in release 0.4.0.
 
@@ -43,6 +43,7 @@ An independent tester of the fix found two faults: an aggregate's order is print
 
 **Cost.** DDL alone: one query and one more command for each such function in code, and a second phase for a lone shard's DDL with unread code. A transaction can't both have that and export a snapshot. A lone shard's triggers now read one setting for the time.
 
-**What stays.** A cluster that 0.4.0 grew keeps such a policy until it is defined again, and only `--check` says so. A function that code gives to a role which its caller can't act for stays as it was written, and is refused when it runs. A policy that the same code renames gets no order, which `--check` names.
+**Still open.** A cluster that 0.4.0 grew keeps such a policy until it is defined again, and only `--check` says so. So does any cluster of several shards whose policy is older than its reference table's conversion. No test shows the wrong answer that is left.
+A function that code gives to a role which its caller can't act for stays as it was written, and is refused when it runs. A policy that the same code renames gets no order, which `--check` names.
 
 **Test.** `TestALoneShardsDefinitionsOutlastItsGrowth`, and `TestAJoinNamesTriggersThatReadTheirOwnClock`.

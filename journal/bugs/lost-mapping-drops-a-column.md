@@ -1,4 +1,4 @@
-# A slot that had lost a mapping left a column out of its lines
+# A slot that had lost a mapping left a column out of its lines (open)
 
 **Found by** a developer, who tried what [an earlier fix](lost-restart-file-leaves-a-gap.md) had left out.
 
@@ -14,7 +14,7 @@ If one is missing, short or has other bytes, the seat drops its slot, and a peer
 
 The first fix compared only sizes, so noise gave the same wrong line.
 
-**What stays.** It doesn't notice a file that is damaged within a second of that look, or a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
+**Still open,** with no test. The decoder doesn't notice a file that is damaged within a second of that look, or a rewrite of `pg_enum` that overlaps the transaction before it has defined any table.
 
 **Cost.** While it decodes DDL, a seat opens one more session a second, and reads its backlog of WAL once more.
 
