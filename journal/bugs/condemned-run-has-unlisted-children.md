@@ -1,4 +1,4 @@
-# A starved primary's backends may go unlisted (open)
+# A starved primary's backends may go unlisted
 
 **Found by** an independent reader of [the handover's proof](../decisions/starved-primaries.md#proof), before release 0.4.1. It was not staged.
 
@@ -7,6 +7,6 @@ The seat then reads its position and stores its successor's WAL while the old ba
 
 **Cause.** `ChildrenOf` takes a failed read for an empty list, so `Condemn` stops only the postmaster and reports success. A kill did not rest on that list, since it waits for the descendants.
 
-**Not fixed.** A cure is for `Condemn` to give up on an empty list, since a postmaster always has children.
+**Fix.** `Condemn` gives up on an empty list, since a postmaster always has children, and the run is then killed. A read that fails midway gives an empty list too.
 
-**Test.** None yet.
+**Test.** `TestAProgramWithNoListedChildrenIsNotCondemned`.

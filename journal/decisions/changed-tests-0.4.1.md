@@ -58,7 +58,7 @@ These too are **a model's judgement**. It wrote none of the changes, and ran not
 
 ### Promises, rules and known issues
 
-- **Rule 5 has a second way to stop PostgreSQL,** which the manual now gives. Its proof matches the code, but for [a listing that can fail](../bugs/condemned-run-has-unlisted-children.md).
+- **Rule 5 has a second way to stop PostgreSQL,** which the manual now gives. Its proof matches the code, but for [a listing that can fail](../bugs/condemned-run-has-unlisted-children.md), which has since been fixed.
 - **Three known issues were removed too soon,** and are back in narrower words: a policy's ties, an old partition's bounds, and mapping files. For the first two, what is already stored only gets a warning. One refusal beside a hot row is listed as not reproduced.
 - **W13 gained an exception,** for positions from an earlier release.
 - Rule 38 lost its sentence on routers of 0.3.1, whose code had already gone.

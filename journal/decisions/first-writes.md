@@ -104,3 +104,21 @@ The second comes from a trace in which ten new transactions of the hottest key w
 ## Wrong guesses
 
 That the failover's own work raises the survivors' use of CPU much: in six kills they used 288 to 326 ms in each 100, and 305 two seconds later. And that the search for a commit in doubt was a large part: it was under 1 ms of the 173.
+
+## At fixed rates, with CPU taken from both builds
+
+To settle whether the later build falls behind sooner, `57139538` and 0.4.0 took turns three times at fixed rates. In two of the four sales, a real-time process took a fifth of each core, in bursts of 2 to 18 ms.
+
+    scripts/time-stalls '' '--only frozen --rate 3000' '--only killed --rate 3000' '--only frozen --rate 2400' '--only killed --rate 2400'
+
+| Longest checkout, ms | 0.4.0 | `57139538` |
+|---|---|---|
+| The host withheld, core-seconds | 71; 7; 2 | 28; 1; 2 |
+| 3,000 a second, 18 losses | 371 (253-1,630) | 326 (251-960) |
+| Of those, the 12 of the calm runs | 353 (253-668) | 312 (251-409) |
+| The zone returns, 18 times | 253 (122-640) | 270 (127-741) |
+| 2,400 with a fifth taken, the calm runs' 12 losses | 715 (541-1,231) | 674 (447-877) |
+| The same in the first run | Fell behind, by 17 s | Fell behind, by 23 s |
+
+**Neither a regression nor a clear gain shows.** When both fell behind, the later build's longest wait was longer, though less was withheld from it. Serving the recent first does that.
+This CPU was not taken by a host, so it did not try the handover for withheld CPU.

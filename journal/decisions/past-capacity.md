@@ -80,3 +80,19 @@ Across shards the capacity is the hot row's, so the other buyers can exceed it. 
 - One row stays at 70 to 80%, with some 670 refusals a second beside it. Those who are set aside also keep their connections for up to 6 s, which bounds the recovery from 10 times.
 - On starved cores [a statement can still outlast 10 s](../bugs/reads-across-shards-outlast-ten-seconds.md).
 - With 1,500 waiting clients, a fifth of a router's CPU went to looking for those that had left.
+
+## With the 4 s, beside 0.4.0
+
+`57139538` and 0.4.0 took turns three times on a calm machine, with the command above.
+
+| | | % served, 0.4.0 | After | Usual after, s | After |
+|---|---|---|---|---|---|
+| Keyed checkouts | 2 times | 69, 73, 76 | 104, 85, 106 | 3.6, 2.9, 3.4 | 3.2, 4.0, 3.1 |
+| | 10 | 110, 100, 100 | 125, 92, 125 | 2.4, 2.0, 2.2 | 2.0, 3.0, 2.0 |
+| One row | 2 | 53, 72, 59 | 87, 88, 80 | 7, 7, 7 | 3.5, 4.9, 3.4 |
+| | 10 | 16, 20, 16 | 93, 83, 82 | 2.1, 2.3, 2.2 | 3.1, 3.0, 3.1 |
+
+So both targets hold for these two loads. The other two were not run again.
+
+Beside them ran `--only slow-shard` and `--only hot-key`, on 4 cores for 4 s. The others' p99 was 678 to 962 ms beside the slow shard, against 0.4.0's 813 to 1,507, and 1,080 to 1,209 beside the hot row, against 1,199 to 1,329.
+So [the pools' rules](pools.md) cost nothing there, but **neither build spares the others.**

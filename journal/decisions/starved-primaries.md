@@ -57,7 +57,7 @@ Rules 5 and 8 need the old run to write nothing once the position has been read.
 
 1. A stopped process is in no system call, so no write is in flight or torn.
 2. It has `SIGVTALRM` pending, and neither blocks, catches nor ignores that. If it is continued, the kernel ends it before its next instruction, even if another signal's handler is due, since PostgreSQL's handlers block no other signal.
-3. The postmaster was in that state before its children were listed and afterwards, so it has made no other. The node [doesn't notice a listing that fails](../bugs/condemned-run-has-unlisted-children.md).
+3. The postmaster was in that state before its children were listed and afterwards, so it has made no other. It is killed instead [if the listing fails](../bugs/condemned-run-has-unlisted-children.md).
 
 If that isn't so within 250 ms, the node kills and waits as before. If the node dies meanwhile, its next start ends those processes as it does any others. No rule of the election changed.
 

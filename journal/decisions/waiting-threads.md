@@ -65,3 +65,13 @@ Neither the independent client nor a recent PgBouncer was at hand, so nothing wa
 
 **Straight to routers on 6 cores, it served 6% less than 0.4.0, and the cause is not known.** The node had two threads there anyway. Switching the rule within one sale showed no loss,
 but that table's noise is as large. The suspects are routers' second threads, their [calm monitor](door-weight.md#options), and the other changes since 0.4.0.
+
+## Again, on a calm machine
+
+The loss straight to routers did not repeat. `57139538` and 0.4.0 took turns three times, with sales of 8 s.
+
+| Requests a second | 0.4.0 | `57139538` |
+|---|---|---|
+| Straight to routers | 10,925; 12,449; 12,550 | 11,904; 12,222; 12,852 |
+| Through the door | 8,573; 9,160; 10,885 | 9,549; 10,204; 11,040 |
+| With the door's weight | 8,888; 9,637; 9,576 | 10,498; 10,641; 11,866 |

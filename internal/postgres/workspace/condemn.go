@@ -32,7 +32,11 @@ func (w *Workspace) Condemn(ctx context.Context, p *Process, respite time.Durati
 		return false
 	}
 	// While it stays stopped it neither forks nor reaps, so these are all its children, and their ids hold.
-	for _, child := range ChildrenOf(p.Pid()) {
+	children := ChildrenOf(p.Pid())
+	if len(children) == 0 { // a postmaster always has some, so the listing has failed
+		return false
+	}
+	for _, child := range children {
 		if !doom(ctx, child, func(signal syscall.Signal) error { return syscall.Kill(child, signal) }) {
 			return false
 		}

@@ -67,9 +67,12 @@ func (w *Workspace) descendantsOf(program string, pipe *os.File) func(pid int) b
 	}
 }
 
-// ChildrenOf returns the ids of the children that a process has now.
+// ChildrenOf returns the ids of the children that a process has now, or none if it can't list them all.
 func ChildrenOf(pid int) (children []int) {
-	list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	list, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	if err != nil {
+		return nil
+	}
 	for field := range strings.FieldsSeq(string(list)) {
 		if child, err := strconv.Atoi(field); err == nil {
 			children = append(children, child)
