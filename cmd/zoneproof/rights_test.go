@@ -257,9 +257,11 @@ func (w *watch) backUpAndRestore(place string) {
 	w.run("vouch --zone a --dry-run", "")
 	// A restore goes on if its answer is lost, and is refused when it is repeated.
 	const restore = "backup restore-shard --shard 1"
+	var lost bool
 	require.EventuallyWithT(w.t, func(t *assert.CollectT) {
 		printed, err := w.command(restore).CombinedOutput()
-		if !strings.Contains(string(printed), "its disk has data") || w.Process("node:1a").Role != wire.Primary {
+		lost = lost || strings.Contains(string(printed), "node:1a did not answer")
+		if !lost || !strings.Contains(string(printed), "its disk has data") || w.Process("node:1a").Role != wire.Primary {
 			require.NoError(t, err, string(printed))
 		}
 	}, patience, poll, restore)

@@ -40,7 +40,7 @@ These too are **a model's judgement**. It wrote none of the changes, and ran not
 | Change | Verdict |
 |---|---|
 | `TestThePreviousReleaseUpgradesUnderASale` repeats one read after [one error](../bugs/merged-read-forgets-its-lost-replica.md), on a router of 0.4.0 | **Weaker** for that release, which can't be mended. This build's routers get no second try, and the sum must be exact |
-| The test of rights accepts "its disk has data" from `backup restore-shard`, if the seat then leads | **Weaker.** The command need never report success, and no entry says why its answer was lost. The check of rights is the same, and the backups' tests still require success |
+| The test of rights accepts "its disk has data" from `backup restore-shard`, if the seat then leads | **Weaker.** The command need never report success, and no entry says why its answer was lost. The check of rights is the same, and the backups' tests still require success. Its author then narrowed it to a try that follows a lost answer, and [wrote down the cause](../bugs/restores-lost-answer-fails-a-test.md). That was not read again |
 | The check of known issues reads the README, and spares those under "No test yet" | **Weaker.** A bug with a known cause used to need an expected failure |
 | A move whose backend is stopped, beside `SKIP LOCKED`, has `max_hold` of 5 s and not 2 | As strict, though **its timing changed**. The 2 s could run out before the fault was made. The step is still given up, and the checkout must wait longer for the same row |
 | The test of a lagging router reads a neighbour's session, and not another router's | As strict on the `REVOKE`. That part no longer covers another router's list |

@@ -34,3 +34,20 @@ The last two did not reach cached reads, stale replicas, backups, upgrades, wron
 - One run with a hot row had a failover with no fault.
 - The check of mapping files may pass over DDL that began earlier and commits later.
 - A `setval` in compiled code, or in an expression that DDL evaluates, is not seen, and so may still run twice.
+
+## The work on speed, and the fixes beside it
+
+CI refused all of the work above for one expected failure, `TestAListenerOutlastsTwoRestartsBesideACutOffSeat`, whose race went the other way. Its bug is now fixed, and it is an ordinary test.
+Fifteen other tests with expected failures were run four times each on two busy cores, and none changed its result. One that could have is now made to wait.
+
+One independent tester took the later fixes of wrong answers, and found six bugs in them, none a loss or a wrong answer. Five were fixed, and [one in part](../bugs/rewritten-triggers-needless-errors.md).
+Another took the changes for speed, and found [a needless refusal](../bugs/deadlock-searches-hold-up-prepared-parts.md#a-failed-attempt), which was fixed, and [two](../bugs/slow-holder-lifts-a-crowds-deadline.md) long [waits](../bugs/starved-seat-is-the-only-winner.md). A reader found [a gap in a proof](../bugs/condemned-run-has-unlisted-children.md).
+
+| Record | Size | Result |
+|---|---|---|
+| d7df8f6a | Not noted | **The checker failed it.** Three complaints about moves and three about listeners look like what a vouch allows, and the first three were not traced. One connection was closed during a cut, probably at a door's known limit |
+| 50ba3724 | 32,434 entries, 19 scenarios | Clean. It had no starved primary |
+| Starved handovers, most with a second fault | 23, with 61,000 confirmed writes | None was lost |
+| Overload with failovers | 34,270 refusals | None was applied |
+
+Nobody tried a power cut while a starved primary's old processes exit, or searches for deadlocks through a failover.
