@@ -38,7 +38,7 @@ The last two did not reach cached reads, stale replicas, backups, upgrades, wron
 ## The work on speed, and the fixes beside it
 
 CI refused all of the work above for one expected failure, `TestAListenerOutlastsTwoRestartsBesideACutOffSeat`, whose race went the other way. Its bug is now fixed, and it is an ordinary test.
-Fifteen other tests with expected failures were run four times each on two busy cores, and none changed its result. One that could have is now made to wait.
+Thirteen other tests with expected failures were run four times each on two busy cores, and none changed its result. One that could have is now made to wait.
 
 One independent tester took the later fixes of wrong answers, and found six bugs in them, none a loss or a wrong answer. Five were fixed, and [one in part](../bugs/rewritten-triggers-needless-errors.md).
 Another took the changes for speed, and found [a needless refusal](../bugs/deadlock-searches-hold-up-prepared-parts.md#a-failed-attempt), which was fixed, and [two](../bugs/slow-holder-lifts-a-crowds-deadline.md) long [waits](../bugs/starved-seat-is-the-only-winner.md). A reader found [a gap in a proof](../bugs/condemned-run-has-unlisted-children.md).
