@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"zoneproof/internal/postgres/copier"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/postgres/verify"
+	"zoneproof/internal/postgres/workspace"
 	"zoneproof/internal/wal"
 )
 
@@ -223,6 +225,10 @@ func (s *seat) promote(epoch wal.Epoch) wal.History {
 	require.NoError(s.t, err)
 	require.Equal(s.t, before, history[len(history)-1])
 	require.Equal(s.t, epoch, s.position().Epoch)
+	// The startup process's last act is to ask for a checkpoint, which a test's own could otherwise precede.
+	s.eventually(func() bool {
+		return !slices.ContainsFunc(workspace.ChildrenOf(s.server.Pid()), func(pid int) bool { return workspace.IsProgramWith(pid, ": startup") })
+	})
 	return history
 }
 
